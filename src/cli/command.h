@@ -33,6 +33,7 @@ class CommandLine {
 };
 
 void AddBenchCommands(CommandLine& command_line);
+void AddChangesCommand(CommandLine& command_line);
 void AddCheckCommands(CommandLine& command_line);
 void AddClusterCommands(CommandLine& command_line);
 // The commands that execute another program from the directory of this one.

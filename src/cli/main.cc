@@ -5,6 +5,7 @@
 int main(int argc, char** argv) {
   kaskade::CommandLine command_line;
   kaskade::AddObjectCommands(command_line);
+  kaskade::AddChangesCommand(command_line);
   kaskade::AddStatusCommands(command_line);
   kaskade::AddMembershipCommands(command_line);
   kaskade::AddRecoveryCommands(command_line);

@@ -6,6 +6,7 @@
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "client/client_context.h"
+#include "client/feed/change_operation.h"
 #include "client/feed/feed_page_operation.h"
 #include "client/object_codec.h"
 #include "client/operations/download_collector.h"
@@ -132,6 +133,10 @@ class ClientCoreImpl final : public ClientCore {
   void ReadFeedPage(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done) override {
     FeedPageRequest request{.queries = {query}, .limit = limit, .filter = std::move(filter)};
     context_->StartOperation(std::make_shared<FeedPageOperation>(*context_, std::move(request), std::move(done)));
+  }
+
+  void ReadChanges(std::shared_ptr<ChangeStreamState> stream, Callback<Result<ChangePage>> done) override {
+    context_->StartOperation(std::make_shared<ChangeOperation>(*context_, std::move(stream), std::move(done)));
   }
 
   std::shared_ptr<Upload> StartUpload(std::string key) override {

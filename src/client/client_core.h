@@ -7,10 +7,12 @@
 #include "client/core_options.h"
 #include "client/feed/feed_source.h"
 #include "client/flow_control/client_memory.h"
-#include "kaskade/client.h"
+#include "kaskade/changes.h"
 #include "wire/network.h"
 
 namespace kaskade {
+
+struct ChangeStreamState;
 
 // The client's state machine: no I/O, no threads, not thread-safe. The request methods have the contracts of `Client`.
 // Callbacks run inside HandleMessage, HandleDisconnect, Poll or CancelAll, and may start requests. The driver must call
@@ -33,6 +35,9 @@ class ClientCore : public Actor, public FeedSource {
   virtual std::shared_ptr<Upload> StartUpload(std::string key) = 0;
   virtual void StartDownload(std::string key, ByteRange range, Callback<Result<std::shared_ptr<Download>>> done) = 0;
   virtual void Locate(std::string key, Callback<Result<KeyLocation>> done) = 0;
+
+  // See ChangeStream::Read.
+  virtual void ReadChanges(std::shared_ptr<ChangeStreamState> stream, Callback<Result<ChangePage>> done) = 0;
 
   // The reads and writes since construction, and the requests of any kind that are not complete.
   virtual uint64_t GetStartedCount() const = 0;

@@ -8,7 +8,7 @@ std::vector<GroupId> FeedWatch::HandleReply(FeedPollReply& reply) {
   token_ = reply.token;
   member_ = reply.member;
   if (reply.is_snapshot) {
-    for (const auto& [group, status] : statuses_) changed_groups.push_back(group);
+    changed_groups = ListGroups();
     statuses_.clear();
   }
   for (FeedStatus& status : reply.statuses) {
@@ -26,6 +26,13 @@ std::vector<GroupId> FeedWatch::HandleReply(FeedPollReply& reply) {
 const FeedStatus* FeedWatch::FindStatus(GroupId group) const {
   const auto found = statuses_.find(group);
   return found != statuses_.end() && found->second.is_eligible ? &found->second : nullptr;
+}
+
+std::vector<GroupId> FeedWatch::ListGroups() const {
+  std::vector<GroupId> groups;
+  groups.reserve(statuses_.size());
+  for (const auto& [group, status] : statuses_) groups.push_back(group);
+  return groups;
 }
 
 bool IsFeedPair(Member first_member, const FeedStatus& first, Member second_member, const FeedStatus& second) {

@@ -21,6 +21,7 @@ class FeedWatch {
   Member member() const { return member_; }
   // Returns null unless the node is an eligible voter of `group`. Valid until the next HandleReply.
   const FeedStatus* FindStatus(GroupId group) const;
+  std::vector<GroupId> ListGroups() const;
 
  private:
   HashRange range_;

@@ -6,11 +6,13 @@
 
 #include "base/status.h"
 #include "client/client_core.h"
+#include "client/feed/change_operation.h"
 #include "client/library/client_loop.h"
 #include "client/library/client_thread.h"
 #include "kaskade/blocking.h"
 #include "kaskade/client.h"
 #include "net/transport.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
@@ -123,12 +125,19 @@ class ThreadedDownload final : public Download {
 
 class ThreadedClient final : public Client, public FeedSource {
  public:
-  explicit ThreadedClient(std::shared_ptr<ClientThread> thread) : thread_(std::move(thread)) {}
+  ThreadedClient(std::shared_ptr<ClientThread> thread, std::string scope)
+      : thread_(std::move(thread)), scope_(std::move(scope)) {}
   ~ThreadedClient() override {
     if (!thread_->IsInherited()) thread_->Close();
   }
 
   EventLoop& GetLoop() { return thread_->GetLoop(); }
+
+  // See ChangeCursor::Open.
+  const std::string& GetScope() const { return scope_; }
+  void ReadChanges(std::shared_ptr<ChangeStreamState> stream, Callback<Result<ChangePage>> done) {
+    Call(&ClientCore::ReadChanges, done, stream);
+  }
 
   Status WaitForMap(Duration timeout) {
     return WaitForCallback<Status>([&](Callback<Status> done) { Call(&ClientCore::WaitForMap, done, timeout); });
@@ -189,9 +198,32 @@ class ThreadedClient final : public Client, public FeedSource {
   }
 
   std::shared_ptr<ClientThread> thread_;
+  const std::string scope_;
+};
+
+// The client's thread uses the state only during a read.
+class ThreadedChangeStream final : public ChangeStream {
+ public:
+  ThreadedChangeStream(ThreadedClient& client, ChangeStreamState state)
+      : client_(client), state_(std::make_shared<ChangeStreamState>(std::move(state))) {}
+
+  void Read(Callback<Result<ChangePage>> done) override { client_.ReadChanges(state_, std::move(done)); }
+  std::string GetCursor() const override { return state_->cursor.Serialize(); }
+
+ private:
+  ThreadedClient& client_;
+  const std::shared_ptr<ChangeStreamState> state_;
 };
 
 }  // namespace
+
+Result<std::unique_ptr<ChangeStream>> ChangeStream::Open(Client& client, const ChangeOptions& options) {
+  auto& threaded_client = dynamic_cast<ThreadedClient&>(client);
+  Result<ChangeCursor> cursor = ChangeCursor::Open(options, threaded_client.GetScope());
+  if (!cursor.ok()) return cursor.status();
+  return std::unique_ptr<ChangeStream>(std::make_unique<ThreadedChangeStream>(
+      threaded_client, ChangeStreamState{.cursor = *std::move(cursor), .page_size = options.page_size}));
+}
 
 EventLoop& GetClientLoop(Client& client) { return dynamic_cast<ThreadedClient&>(client).GetLoop(); }
 
@@ -218,7 +250,9 @@ Result<std::unique_ptr<Client>> OpenClientAs(PeerId identity, const std::string&
                                        .forwards_uploads = config->forward_uploads && identity.role == Role::kClient};
   auto thread = ClientThread::Start(*std::move(loop), *std::move(transport), core_options);
   if (!thread.ok()) return thread.status();
-  auto client = std::make_unique<ThreadedClient>(*std::move(thread));
+  const bool is_native = identity.role == Role::kClient && !IsGateway(identity);
+  auto client = std::make_unique<ThreadedClient>(
+      *std::move(thread), fmt::format("{} keys of cluster {}", is_native ? "the native" : "all", config->cluster_id));
   KASKADE_RETURN_IF_ERROR(client->WaitForMap(std::min<Duration>(options.timeout, kMaxOpenTime)));
   return std::unique_ptr<Client>(std::move(client));
 }

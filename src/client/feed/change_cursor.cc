@@ -1,0 +1,108 @@
+#include "client/feed/change_cursor.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/status.h"
+#include "client/object_codec.h"
+#include "kaskade/batch.h"
+#include "map/retained_key.h"
+
+namespace kaskade {
+namespace {
+
+constexpr uint32_t kCursorFormat = 1;
+
+struct CursorEnvelope {
+  uint32_t format = 0;
+  uint32_t crc32c = 0;  // Of `body`.
+  std::string body;
+};
+
+Change MakeRangeChange(Change::Kind kind, HashRange range) {
+  return {.kind = kind, .first_hash = range.first, .last_hash = range.last};
+}
+
+// An object whose metadata is malformed must not stop the stream. A read of it reports the damage.
+Change MakeObjectChange(const ObjectRecord& record) {
+  if (record.kind == EntryKind::kDelete) return {Change::Kind::kDelete, {record.key, record.position}};
+  Result<ObjectInfo> info = MakeObjectInfo(record.key, record);
+  if (info.ok()) return {Change::Kind::kPut, *std::move(info)};
+  return {Change::Kind::kPut, {record.key, record.position, record.size, record.crc32c, record.modified_unix_us}};
+}
+
+}  // namespace
+
+Result<ChangeCursor> ChangeCursor::Open(const ChangeOptions& options, std::string scope) {
+  if (options.prefix.size() > kMaxKeySize || options.page_size == 0) {
+    return MakeError(StatusCode::kInvalidArgument, "the prefix exceeds {} bytes, or page_size is 0", kMaxKeySize);
+  }
+  if (options.cursor.empty()) {
+    return ChangeCursor{std::move(scope), options.prefix, {{.skips_existing = options.skips_existing}}};
+  }
+  const std::optional<CursorEnvelope> envelope = Decode<CursorEnvelope>(options.cursor);
+  const bool is_intact =
+      envelope && envelope->format == kCursorFormat && envelope->crc32c == ComputeCrc32c(envelope->body);
+  std::optional<ChangeCursor> cursor = is_intact ? Decode<ChangeCursor>(envelope->body) : std::nullopt;
+  if (!cursor) return Status(StatusCode::kInvalidArgument, "the cursor is damaged, or is not one of a change stream");
+  if (cursor->scope != scope) {
+    return MakeError(StatusCode::kInvalidArgument, "the cursor is for {:?}, and not for {:?}", cursor->scope, scope);
+  }
+  if (cursor->prefix != options.prefix) {
+    return MakeError(StatusCode::kInvalidArgument, "the cursor is for the prefix {:?}, and not for {:?}",
+                     cursor->prefix, options.prefix);
+  }
+  return *std::move(cursor);
+}
+
+std::string ChangeCursor::Serialize() const {
+  std::string body = Encode(*this);
+  const uint32_t crc32c = ComputeCrc32c(body);
+  return Encode(CursorEnvelope{kCursorFormat, crc32c, std::move(body)});
+}
+
+Status ChangeCursor::SetRanges(const std::vector<HashRange>& ranges) {
+  std::vector<Group> children;
+  auto parent = groups.begin();
+  for (const HashRange range : ranges) {
+    parent = std::find_if(parent, groups.end(), [&](const Group& group) { return group.feed.range.Contains(range); });
+    if (parent == groups.end()) {
+      return MakeError(StatusCode::kInvalidArgument, "the {} hash ranges of the cursor do not fit the {} groups",
+                       groups.size(), ranges.size());
+    }
+    children.emplace_back(*parent).feed = parent->feed.MakeChild(range);
+  }
+  groups = std::move(children);
+  return {};
+}
+
+bool ChangeCursor::HandlePage(Group& group, const FeedPage& page, std::vector<Change>& changes) const {
+  if (std::exchange(group.skips_existing, false)) {
+    group.feed = {.range = page.range, .lineage = page.lineage, .position = page.applied.index, .source = page.applied};
+    return true;
+  }
+  const FeedStep step = group.feed.HandlePage(page);
+  if (step.reset != FeedReset::kNone) {
+    const bool is_loss = step.reset == FeedReset::kLoss;
+    changes.push_back(MakeRangeChange(is_loss ? Change::Kind::kLoss : Change::Kind::kRescan, page.range));
+    group.is_rescanning = true;
+  }
+  for (const ObjectRecord& record : step.records) {
+    if (record.key.starts_with(prefix) && !IsRetainedKey(record.key) && !IsGroupLocalKey(record.key)) {
+      changes.push_back(MakeObjectChange(record));
+    }
+  }
+  if (group.is_rescanning && group.feed.position != 0 && group.feed.IsComplete()) {
+    changes.push_back(MakeRangeChange(Change::Kind::kRescanEnd, page.range));
+    group.is_rescanning = false;
+  }
+  return step.has_changed;
+}
+
+void ChangeCursor::ResetAfterLoss(Group& group, std::vector<Change>& changes) {
+  changes.push_back(MakeRangeChange(Change::Kind::kLoss, group.feed.range));
+  group = {.feed = {.range = group.feed.range, .lineage = group.feed.lineage}, .is_rescanning = true};
+}
+
+}  // namespace kaskade

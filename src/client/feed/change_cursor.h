@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/feed/feed_cursor.h"
+#include "kaskade/changes.h"
+
+namespace kaskade {
+
+// The saved state of a ChangeStream, and the conversion of feed pages into its changes. No I/O.
+struct ChangeCursor {
+  struct Group {
+    FeedCursor feed;
+    bool is_rescanning = false;
+    bool skips_existing = false;  // It starts at the applied position of its first page.
+  };
+
+  // `scope` names the cluster and what the client may see of it.
+  static Result<ChangeCursor> Open(const ChangeOptions& options, std::string scope);
+  std::string Serialize() const;
+
+  // Rule F5: gives `groups` the sorted `ranges`. Fails, and changes nothing, unless each lies within one of theirs.
+  Status SetRanges(const std::vector<HashRange>& ranges);
+  // Adds what `page` shows to `changes`. Returns whether the cursor of `group` has changed.
+  bool HandlePage(Group& group, const FeedPage& page, std::vector<Change>& changes) const;
+  // For a group whose history no longer has the cursor's position.
+  static void ResetAfterLoss(Group& group, std::vector<Change>& changes);
+
+  std::string scope;
+  std::string prefix;
+  std::vector<Group> groups;  // They partition the hashes, in order.
+};
+
+}  // namespace kaskade

@@ -1,0 +1,254 @@
+#include "client/feed/change_operation.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "client/client_context.h"
+#include "client/feed/feed_page_operation.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxPageRequestCount = 16;
+constexpr Duration kMinPollInterval = 50ms;
+constexpr Duration kPollTimePerNode = 200us;
+
+// Returns the index of the newest change in the voter's log, or a higher one.
+LogIndex GetNewestIndex(const FeedStatus& status) {
+  LogIndex index = status.required_index;
+  for (const TailKey& tail_key : status.tail) index = std::max(index, tail_key.index);
+  return index;
+}
+
+}  // namespace
+
+ChangeOperation::ChangeOperation(ClientContext& context, std::shared_ptr<ChangeStreamState> state,
+                                 Callback<Result<ChangePage>> done)
+    : ClientOperation(context, context.ComputeDeadline() - state->stalled_time),
+      state_(std::move(state)),
+      done_(std::move(done)) {}
+
+void ChangeOperation::HandleReply(FeedPollReply&& reply) {
+  if (first_tag_ == 0 || reply.header.tag < first_tag_ || reply.header.code != ReplyCode::kOk ||
+      reply.member.node >= state_->nodes.size()) {
+    return;
+  }
+  ChangeStreamState::Node& node = state_->nodes[reply.member.node];
+  std::vector<GroupId> groups = node.watch.HandleReply(reply);
+  if (!node.is_fresh || !node.is_responsive) groups = node.watch.ListGroups();
+  node.is_fresh = node.is_responsive = true;
+  for (const FeedPage& page : reply.pages) {
+    if (changes_.size() < state_->page_size) HandlePage(page);
+  }
+  for (const GroupId group : groups) EvaluateGroup(group);
+  for (const FeedPage& page : reply.pages) EvaluateGroup(page.group);
+}
+
+void ChangeOperation::HandleReply(FeedPageReply&& reply) {
+  if (first_tag_ == 0 || reply.header.tag < first_tag_) return;
+  for (const FeedPage& page : reply.pages) HandlePage(page);
+  const auto request = page_requests_.extract(reply.header.tag);
+  if (!request) return;
+  const GroupId group = request.mapped().group;
+  if (reply.pages.empty()) return failed_groups_.push_back(group);
+  state_->groups.at(group).is_queued = false;
+  EvaluateGroup(group);
+}
+
+bool ChangeOperation::HandleDisconnect(NodeId node) {
+  for (auto& [tag, request] : page_requests_) {
+    if (request.node == node) request.expiry_time = context_.clock.now;
+  }
+  return true;
+}
+
+void ChangeOperation::Advance() {
+  if (first_tag_ == 0) {
+    if (Status status = PrepareRound(); !status.ok()) return Finish(status);
+    first_tag_ = CreateTag();
+  }
+  std::erase_if(page_requests_, [&](const auto& item) {
+    if (!IsDue(item.second.expiry_time)) return false;
+    state_->nodes[item.second.node].is_responsive = false;
+    failed_groups_.push_back(item.second.group);
+    return true;
+  });
+  if (state_->pending_group_count == 0) return Finish(ChangePage{std::move(changes_), /*is_current=*/true});
+  const bool is_poll_due = IsDue(state_->next_poll_time);
+  const bool has_new_groups = state_->groups.size() != context_.map.groups.size();
+  if (changes_.size() >= state_->page_size || (is_poll_due && !changes_.empty()) || has_new_groups) {
+    if (page_requests_.empty()) Finish(ChangePage{std::move(changes_)});
+    return;
+  }
+  if (is_poll_due) SendPolls();
+  RequestPages();
+}
+
+void ChangeOperation::Fail(const Status& cause) {
+  if (!changes_.empty()) return Finish(ChangePage{std::move(changes_)});
+  const auto pending = std::ranges::find_if(state_->groups, [](const auto& item) { return !item.second.is_current; });
+  if (cause.code() != StatusCode::kUnavailable || pending == state_->groups.end()) return Finish(cause);
+  Finish(cause.AddContext(fmt::format("the changes of {} groups cannot be read, among them group {}",
+                                      state_->pending_group_count, pending->first)));
+}
+
+Status ChangeOperation::PrepareRound() {
+  const ClusterMap& map = context_.map;
+  ChangeStreamState& state = *state_;
+  KASKADE_RETURN_IF_ERROR(CheckFeedVersion(map));
+  if (state.groups.size() != map.groups.size()) {
+    const std::vector<GroupId> group_ids = ListGroupsInRange(map, {});
+    std::vector<HashRange> ranges(group_ids.size());
+    std::ranges::transform(group_ids, ranges.begin(), [&](GroupId group) { return GetGroupRange(map, group); });
+    KASKADE_RETURN_IF_ERROR(state.cursor.SetRanges(ranges));
+    state.groups.clear();
+    state.lagging_groups.clear();
+    state.pending_group_count = 0;
+    for (size_t index = 0; index < group_ids.size(); ++index) state.groups[group_ids[index]].cursor_index = index;
+  }
+  if (state.pending_group_count != 0) return {};
+  state.pending_group_count = state.groups.size();
+  for (auto& [group_id, group] : state.groups) {
+    group.target.reset();
+    group.known_index = GetCursor(group_id).feed.source.index;
+    group.is_current = false;
+  }
+  for (ChangeStreamState::Node& node : state.nodes) node.is_fresh = false;
+  return {};
+}
+
+void ChangeOperation::SendPolls() {
+  const ClusterMap& map = context_.map;
+  const Duration interval = std::max<Duration>(kMinPollInterval, kPollTimePerNode * map.nodes.size());
+  state_->next_poll_time = context_.clock.now + interval;
+  IsDue(state_->next_poll_time);
+  state_->nodes.resize(std::max(state_->nodes.size(), map.nodes.size()));
+  // The map may be late with a node's return, so a stream that makes no progress also asks those that are down.
+  const bool is_stalled = deadline_ + context_.options.resend_interval < context_.ComputeDeadline();
+  if (is_stalled) context_.map_cache.RequestRefresh();
+  for (NodeId node = 0; node < map.nodes.size(); ++node) {
+    if (map.nodes[node].address.empty() || !(map.nodes[node].up || is_stalled)) continue;
+    if (context_.network.IsCongested(MakeNodePeer(node))) continue;
+    context_.network.Send(MakeNodePeer(node), state_->nodes[node].watch.MakeRequest(CreateTag()));
+  }
+  for (const GroupId group_id : std::exchange(failed_groups_, {})) {
+    ChangeStreamState::Group& group = state_->groups.at(group_id);
+    ++group.failure_count;
+    group.is_queued = false;
+    EvaluateGroup(group_id);
+  }
+}
+
+void ChangeOperation::RequestPages() {
+  while (!state_->lagging_groups.empty() && page_requests_.size() < kMaxPageRequestCount) {
+    const GroupId group_id = state_->lagging_groups.front();
+    state_->lagging_groups.pop_front();
+    ChangeStreamState::Group& group = state_->groups.at(group_id);
+    const TargetSet sources = ListSources(group_id);
+    group.is_queued = !sources.empty();
+    if (sources.empty()) continue;
+    const NodeId node = sources[group.failure_count % sources.size()];
+    const ChangeCursor::Group& cursor = GetCursor(group_id);
+    FeedPageRequest request{.tag = CreateTag(),
+                            .queries = {{group_id, cursor.feed.position}},
+                            .limit = cursor.skips_existing ? 0 : std::min(state_->page_size, kMaxFeedPageRecordCount),
+                            .filter = {.prefixes = {state_->cursor.prefix}}};
+    const TimePoint expiry_time = context_.ComputeResendTime(group.failure_count);
+    page_requests_[request.tag] = {group_id, node, expiry_time};
+    context_.network.Send(MakeNodePeer(node), std::move(request));
+    IsDue(expiry_time);
+  }
+}
+
+void ChangeOperation::HandlePage(const FeedPage& page) {
+  const auto group = state_->groups.find(page.group);
+  if (group == state_->groups.end()) return;
+  const Epoch lineage = GetCursor(page.group).feed.lineage;
+  if (!state_->cursor.HandlePage(GetCursor(page.group), page, changes_)) return;
+  group->second.failure_count = 0;
+  if (GetCursor(page.group).feed.lineage != lineage) group->second.known_index = 0;
+  if (!group->second.is_current) deadline_ = context_.ComputeDeadline();
+}
+
+void ChangeOperation::EvaluateGroup(GroupId group_id) {
+  const auto found = state_->groups.find(group_id);
+  if (found == state_->groups.end()) return;
+  ChangeStreamState::Group& group = found->second;
+  if (!group.is_current) UpdateTarget(group_id);
+  const ChangeCursor::Group& cursor = GetCursor(group_id);
+  if (!group.is_current && group.target && !cursor.skips_existing && !cursor.is_rescanning &&
+      cursor.feed.lineage == group.target->lineage && cursor.feed.position >= group.target->index &&
+      cursor.feed.IsComplete()) {
+    group.is_current = true;
+    --state_->pending_group_count;
+    deadline_ = context_.ComputeDeadline();
+  }
+  if (group.is_queued || ListSources(group_id).empty()) return;
+  group.is_queued = true;
+  state_->lagging_groups.push_back(group_id);
+}
+
+// Each pair gives a valid target. A later one may be lower, since a new primary discards uncommitted entries.
+void ChangeOperation::UpdateTarget(GroupId group_id) {
+  ChangeStreamState::Group& group = state_->groups.at(group_id);
+  const VoterSet& voters = context_.map.groups[group_id].voters;
+  for (size_t index = 0; index < voters.size(); ++index) {
+    const NodeId first_node = voters[index].node;
+    const NodeId second_node = voters[(index + 1) % voters.size()].node;
+    const FeedStatus* first = FindStatus(first_node, group_id);
+    const FeedStatus* second = FindStatus(second_node, group_id);
+    if (first == nullptr || second == nullptr) continue;
+    const ChangeStreamState::Node& first_state = state_->nodes[first_node];
+    const ChangeStreamState::Node& second_state = state_->nodes[second_node];
+    const bool are_fresh = first_state.is_fresh && second_state.is_fresh;
+    if (!are_fresh || !IsFeedPair(first_state.watch.member(), *first, second_state.watch.member(), *second)) continue;
+    const ChangeStreamState::Target target{first->lineage, std::max(GetNewestIndex(*first), GetNewestIndex(*second))};
+    if (!group.target || target.lineage > group.target->lineage ||
+        (target.lineage == group.target->lineage && target.index < group.target->index)) {
+      group.target = target;
+    }
+    // Only a restore of the whole site removes a committed entry without a new lineage.
+    ChangeCursor::Group& cursor = GetCursor(group_id);
+    if (cursor.feed.lineage == target.lineage && std::max(first->last_index, second->last_index) < group.known_index) {
+      ChangeCursor::ResetAfterLoss(cursor, changes_);
+      group.known_index = 0;
+    }
+  }
+}
+
+TargetSet ChangeOperation::ListSources(GroupId group_id) const {
+  const ChangeCursor::Group& cursor = GetCursor(group_id);
+  TargetSet sources;
+  for (const Member voter : context_.map.groups[group_id].voters) {
+    const FeedStatus* status = FindStatus(voter.node, group_id);
+    if (status == nullptr || !state_->nodes[voter.node].is_responsive || status->lineage < cursor.feed.lineage)
+      continue;
+    if (cursor.skips_existing || status->lineage > cursor.feed.lineage ||
+        (status->applied_index > cursor.feed.position && status->applied_index >= cursor.feed.source.index)) {
+      sources.insert(status->is_primary ? sources.begin() : sources.end(), voter.node);
+    }
+  }
+  return sources;
+}
+
+const FeedStatus* ChangeOperation::FindStatus(NodeId node, GroupId group_id) const {
+  const FeedStatus* status = node < state_->nodes.size() ? state_->nodes[node].watch.FindStatus(group_id) : nullptr;
+  return status != nullptr && status->lineage >= context_.map.groups[group_id].lineage ? status : nullptr;
+}
+
+ChangeCursor::Group& ChangeOperation::GetCursor(GroupId group_id) const {
+  return state_->cursor.groups[state_->groups.at(group_id).cursor_index];
+}
+
+void ChangeOperation::Finish(Result<ChangePage> result) {
+  for (const auto& [tag, request] : page_requests_) state_->lagging_groups.push_back(request.group);
+  for (const GroupId group : failed_groups_) {
+    ++state_->groups.at(group).failure_count;
+    state_->lagging_groups.push_back(group);
+  }
+  state_->stalled_time = result.ok() ? context_.ComputeDeadline() - deadline_ : Duration();
+  Stop();
+  context_.DeferCallback(std::move(done_), std::move(result));
+}
+
+}  // namespace kaskade
