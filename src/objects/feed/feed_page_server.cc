@@ -37,11 +37,10 @@ TimePoint FeedPageServer::RunSteps() {
       continue;
     }
     ++prefetch_count_;
-    context_.store.PrefetchScan(query.group, {.after_index = query.after_index, .limit = limit + 1},
-                                [this, job, limit] {
-                                  --prefetch_count_;
-                                  RunStep(job, limit);
-                                });
+    context_.store.PrefetchScan(query.group, {.after_index = query.after_index, .limit = limit}, [this, job, limit] {
+      --prefetch_count_;
+      RunStep(job, limit);
+    });
   }
   return jobs_.empty() || prefetch_count_ >= kMaxPrefetchCount ? kNever : budget_.GetAdmissionTime();
 }
@@ -76,17 +75,11 @@ void FeedPageServer::ScanRecords(Job& job, size_t limit, FeedPage& page) {
     page.is_truncated = true;
     return;
   }
-  // The scan ends with a record that the page omits, which shows that the index before it is whole.
-  std::vector<ObjectRecord> records;
-  for (size_t scan_limit = limit + 1;; scan_limit *= 2) {
-    records = context_.store.ScanByIndex(page.group, page.after_index, scan_limit);
-    // PrefetchScan has visited the records too.
-    poll_cost_ +=
-        (2 * ScanBudget::kSeekCost) + (((2 * ScanBudget::kVisitCost) + ScanBudget::kCopyCost) * records.size());
-    page.is_truncated = records.size() == scan_limit;
-    if (!page.is_truncated || records.front().position.index != records.back().position.index) break;
-  }
-  if (page.is_truncated) page.through_index = records.back().position.index - 1;
+  std::vector<ObjectRecord> records = context_.store.ScanByIndex(page.group, page.after_index, limit);
+  // PrefetchScan has visited the records too.
+  poll_cost_ += (2 * ScanBudget::kSeekCost) + (((2 * ScanBudget::kVisitCost) + ScanBudget::kCopyCost) * records.size());
+  page.is_truncated = records.size() >= limit && records.back().position.index < page.applied.index;
+  if (page.is_truncated) page.through_index = records.back().position.index;
   LogIndex previous_index = page.after_index;
   for (ObjectRecord& record : records) {
     const LogIndex index = record.position.index;
