@@ -1,7 +1,12 @@
 #include "admin/admin_client.h"
 
+#include <pwd.h>
+#include <unistd.h>
+
 #include <array>
 #include <condition_variable>
+#include <cstdlib>
+#include <fstream>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -34,6 +39,26 @@ Result<nlohmann::json> ParseReply(const AdminReply& reply) {
   nlohmann::json result = nlohmann::json::parse(reply.json, nullptr, /*allow_exceptions=*/false);
   if (!result.is_object()) return MakeError(StatusCode::kCorrupted, "the monitor's reply is not a JSON object");
   return result;
+}
+
+std::string DescribeOwnProcess() {
+  constexpr size_t kMaxCommandLineSize = 1000;
+  std::array<char, 4096> buffer{};
+  passwd entry{};
+  passwd* user = nullptr;
+  ::getpwuid_r(::getuid(), &entry, buffer.data(), buffer.size(), &user);
+  std::string text = user != nullptr ? user->pw_name : std::to_string(::getuid());
+  if (const char* invoking_user = std::getenv("SUDO_USER")) text += fmt::format(" (sudo by {})", invoking_user);
+  text += " runs";
+  std::ifstream arguments("/proc/self/cmdline");
+  for (std::string argument; std::getline(arguments, argument, '\0');) text += " " + argument;
+  return text.substr(0, kMaxCommandLineSize);
+}
+
+AdminRequest MakeRequest(uint64_t tag, nlohmann::json request) {
+  static const std::string caller = DescribeOwnProcess();
+  request[kCallerField] = caller;
+  return {tag, FormatJson(request)};
 }
 
 bool IsProvisional(const Result<nlohmann::json>& reply) { return reply.ok() && reply->contains(kProvisionalField); }
@@ -146,7 +171,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   Result<nlohmann::json> SendQuery(const nlohmann::json& request, const std::vector<PeerId>& monitors,
                                    TimePoint deadline) {
     std::unique_lock lock(mutex_);
-    const AdminRequest message{++last_tag_, FormatJson(request)};
+    const AdminRequest message = MakeRequest(++last_tag_, request);
     const auto& reply = admin_replies_[message.tag];
     const auto is_final = [&] {
       return (reply && reply->code() != StatusCode::kUnavailable && !IsProvisional(*reply)) || IsDenied();
@@ -189,7 +214,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
       const Duration lifetime = std::max(deadline - ReadSystemClock().now, kMinAttemptLifetime);
       request["deadline_us"] = health->value("clock_us", uint64_t{0}) + ToMicroseconds(lifetime);
       Result<nlohmann::json> result =
-          SendAttempt(health->value("leader_index", 0U), {tag, FormatJson(request)}, lifetime + kCommitTimeout);
+          SendAttempt(health->value("leader_index", 0U), MakeRequest(tag, request), lifetime + kCommitTimeout);
       if (result.ok()) return result;
       error = result.status();
       if (error.code() == StatusCode::kOutcomeUnknown) {

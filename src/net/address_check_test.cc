@@ -34,6 +34,7 @@ class AddressCheckTest : public testing::Test, private Transport {
   void Attach(Actor& /*actor*/) override {}
   PeerId GetSelf() const override { return MakeNodePeer(7); }
   uint64_t GetInstance() const override { return 1; }
+  std::string DescribeAddress(PeerId /*peer*/) const override { return ""; }
   void ReloadKeys() override {}
   std::string FindDifferentKey(PeerId /*peer*/) const override { return ""; }
   std::vector<OutdatedClient> ListOutdatedClients() const override { return {}; }

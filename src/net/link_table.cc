@@ -168,6 +168,11 @@ bool LinkTable::IsConnected(PeerId id) const {
   return peer != nullptr && std::ranges::any_of(peer->links, &Link::IsEstablished);
 }
 
+std::string LinkTable::DescribeAddress(PeerId id) const {
+  const Session* session = FindEstablishedSession(id, Channel::kControl);
+  return session != nullptr ? DescribeRemoteAddress(session->GetSocket()) : "a closed connection";
+}
+
 std::string LinkTable::FindDifferentKey(PeerId id) const {
   const Peer* peer = FindPeer(id);
   return peer != nullptr && peer->links[0].IsEstablished() ? peer->links[0].session->handshake.different_key : "";

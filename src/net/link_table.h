@@ -87,6 +87,7 @@ class LinkTable {
   bool IsConnected(PeerId id) const;
 
   // As in Transport.
+  std::string DescribeAddress(PeerId id) const;
   void ReloadKeys();
   std::string FindDifferentKey(PeerId id) const;
   std::vector<OutdatedClient> ListOutdatedClients() const;

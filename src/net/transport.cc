@@ -15,12 +15,13 @@ namespace {
 class SocketTransport final : public Transport {
  public:
   SocketTransport(EventLoop& loop, Authenticator authenticator, NetworkInjection injection, Duration busy_poll_time,
-                  size_t client_memory_bytes)
+                  const TransportOptions& options)
       : loop_(loop),
         authenticator_(std::move(authenticator)),
         injection_(std::move(injection)),
         busy_poll_time_(busy_poll_time),
-        links_(loop_, authenticator_, injection_, inbox_, client_memory_bytes) {}
+        links_(loop_, authenticator_, injection_, inbox_, options.client_memory_bytes),
+        observe_reply_(options.observe_reply) {}
 
   ~SocketTransport() override { FlushOutput(); }
 
@@ -59,6 +60,8 @@ class SocketTransport final : public Transport {
     links_.IdentifyProcess(id, address, std::move(done));
   }
 
+  std::string DescribeAddress(PeerId id) const override { return links_.DescribeAddress(id); }
+
   void ReloadKeys() override { links_.ReloadKeys(); }
 
   std::string FindDifferentKey(PeerId id) const override { return links_.FindDifferentKey(id); }
@@ -73,6 +76,7 @@ class SocketTransport final : public Transport {
 
   void Send(PeerId id, Message message) override {
     if (id == self_) return inbox_.AddOwnMessage(std::move(message));
+    if (observe_reply_ && !IsServerRole(id.role)) observe_reply_(id, message);
     links_.QueueMessage(id, message);
   }
 
@@ -132,6 +136,7 @@ class SocketTransport final : public Transport {
   TimePoint busy_poll_end_time_;
   Inbox inbox_{self_};
   LinkTable links_;
+  const std::function<void(PeerId, const Message&)> observe_reply_;
   FileDescriptor listening_socket_;  // Until Attach.
   std::optional<Listener> listener_;
   std::optional<DatagramSocket> datagram_socket_;
@@ -153,8 +158,8 @@ Result<std::unique_ptr<Transport>> Transport::Create(EventLoop& loop, const Conf
     loop.SetTimerResolution(GetInjectionResolution(injection.delay));
   }
   const std::chrono::microseconds busy_poll_time(options.self.role == Role::kMonitor ? 0 : config.busy_poll_us);
-  auto transport = std::make_unique<SocketTransport>(loop, std::move(*authenticator), injection, busy_poll_time,
-                                                     options.client_memory_bytes);
+  auto transport =
+      std::make_unique<SocketTransport>(loop, std::move(*authenticator), injection, busy_poll_time, options);
   if (!options.listen_address.empty()) KASKADE_RETURN_IF_ERROR(transport->Listen(options.listen_address));
   for (uint32_t index = 0; index < config.monitors.size(); ++index) {
     transport->SetAddress(MakeMonitorPeer(index), config.monitors[index]);

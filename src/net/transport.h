@@ -17,6 +17,8 @@ struct TransportOptions {
   std::shared_ptr<FaultSwitches> fault_switches;
   // For nodes: what the buffers of all connections with clients may hold together. Other roles are not counted.
   size_t client_memory_bytes = size_t{512} << 20;
+  // If set, it sees each message that Send gets for a client or an admin.
+  std::function<void(PeerId receiver, const Message& message)> observe_reply;
 };
 
 // The Network of a real process: authenticated TCP connections and datagrams on an EventLoop. Use it on the loop's
@@ -35,6 +37,9 @@ class Transport : public Network {
   virtual PeerId GetSelf() const = 0;
   // Random for each process.
   virtual uint64_t GetInstance() const = 0;
+
+  // Returns the remote "host:port" of the control connection with `peer`, for a log.
+  virtual std::string DescribeAddress(PeerId peer) const = 0;
 
   // For servers: reads the key files again, logs the outcome, and closes the connections whose keys are gone.
   virtual void ReloadKeys() = 0;

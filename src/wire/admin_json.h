@@ -8,6 +8,8 @@ namespace kaskade {
 
 // Marks the reply of a monitor that lacks etcd or some nodes, and does not hear another monitor, which may lead too.
 inline constexpr const char* kProvisionalField = "is_provisional";
+// In a request: the user and the command line of the sending process, as it states them.
+inline constexpr const char* kCallerField = "caller";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterHealth, leader_index, epoch, node_count, up_node_count, group_count,
                                    serving_group_count, clean_group_count, missing_count, handoff_count, is_balanced,

@@ -4,9 +4,9 @@
 #include <ranges>
 #include <utility>
 
-#include "base/log.h"
 #include "base/status.h"
 #include "monitor/admin/admin_changes.h"
+#include "monitor/admin/admin_log.h"
 #include "monitor/admin/group_release.h"
 #include "monitor/upgrade_policy.h"
 #include "wire/admin_json.h"
@@ -99,6 +99,8 @@ void AdminService::RefuseRequests(const std::function<bool(const PendingRequest&
   for (std::deque<PendingRequest>* requests : {&waiting_requests_, &changes_}) {
     std::erase_if(*requests, [&](const PendingRequest& pending) {
       if (!predicate(pending)) return false;
+      if (pending.change || pending.query)
+        LogAdminOutcome(pending.caller.peer, Status(StatusCode::kUnavailable, cause));
       if (pending.is_attempt) SendReply(pending.caller, Status(StatusCode::kUnavailable, cause));
       return true;
     });
@@ -167,7 +169,7 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
   if (changes_.size() == kMaxQueuedChanges) {
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "{} other changes are waiting", kMaxQueuedChanges));
   }
-  spdlog::info("admin command {}", command);
+  LogAdminRequest(caller.peer, request);
   changes_.emplace_back(pending).change = std::move(change);
   changes_.back().query = std::move(query);
 }
@@ -191,6 +193,7 @@ void AdminService::OverrideQuorum(const PendingRequest& pending, const json& req
       })) {
     return refuse(StatusCode::kUnavailable, "no node of the map runs, so none can become a witness; start one");
   }
+  LogAdminRequest(pending.caller.peer, request);
   view_.log.StartOverride(
       std::max(pending.expiry, view_.clock.now + kMinOverrideFactor * view_.options.witness_timeout),
       MakeCommitCallback(pending.caller));
@@ -280,15 +283,15 @@ EpochStore::DoneCallback AdminService::ApplyNextChange(EpochBuilder& builder) {
   if (pending.query) return MakeCommitCallback(pending.caller, pending.query);
   const Status status = pending.change(builder);
   if (status.ok() && builder.HasChanges()) return MakeCommitCallback(pending.caller);
-  SendReply(pending.caller, status.ok() ? Result<json>(DescribeEpoch()) : status);
+  SendOutcome(pending.caller, status.ok() ? Result<json>(DescribeEpoch()) : status);
   return {};
 }
 
 EpochStore::DoneCallback AdminService::MakeCommitCallback(Caller caller, Query query) {
   return [this, caller, query = std::move(query)](const Status& status) {
-    if (status.ok()) return SendReply(caller, query ? query() : DescribeEpoch());
+    if (status.ok()) return SendOutcome(caller, query ? query() : DescribeEpoch());
     const bool is_refused = query || status.code() == StatusCode::kConditionFailed;
-    SendReply(caller, Status(is_refused ? StatusCode::kUnavailable : StatusCode::kOutcomeUnknown, status.message()));
+    SendOutcome(caller, Status(is_refused ? StatusCode::kUnavailable : StatusCode::kOutcomeUnknown, status.message()));
   };
 }
 
@@ -304,6 +307,11 @@ void AdminService::RequestStatuses(Duration max_age) {
 }
 
 json AdminService::DescribeEpoch() const { return {{"epoch", view_.GetMap().epoch}}; }
+
+void AdminService::SendOutcome(Caller caller, const Result<json>& result) {
+  LogAdminOutcome(caller.peer, result);
+  SendReply(caller, result);
+}
 
 void AdminService::SendReply(Caller caller, const Result<json>& result) {
   if (caller.peer.role != Role::kAdmin) return;

@@ -68,6 +68,8 @@ class AdminService {
   EpochStore::DoneCallback MakeCommitCallback(Caller caller, Query query = {});
   void RequestStatuses(Duration max_age);
   nlohmann::json DescribeEpoch() const;
+  // Also logs `result`, which ends a queued request.
+  void SendOutcome(Caller caller, const Result<nlohmann::json>& result);
   void SendReply(Caller caller, const Result<nlohmann::json>& result);
 
   const ClusterView view_;

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <memory>
+#include <set>
 
 #include "base/environment.h"
 #include "base/log.h"
@@ -10,6 +11,7 @@
 #include "base/service_manager.h"
 #include "base/status.h"
 #include "base/text.h"
+#include "monitor/admin/admin_log.h"
 #include "monitor/monitor.h"
 #include "monitor/process/etcd_epoch_store.h"
 #include "monitor/process/map_backup.h"
@@ -57,16 +59,23 @@ class MonitorActor final : public Actor {
       : monitor_(monitor), transport_(transport), address_server_(transport, clock, monitor.GetMap()) {}
 
   void HandleMessage(PeerId sender, Message&& message) override {
+    if (const auto* request = std::get_if<AdminRequest>(&message); request && logged_admins_.insert(sender).second) {
+      LogAdminCaller(sender, transport_.DescribeAddress(sender), *request);
+    }
     if (transport_.AnswerClientQuery(sender, message)) return;
     if (!address_server_.HandleMessage(sender, message)) monitor_.HandleMessage(sender, std::move(message));
   }
-  void HandleDisconnect(PeerId peer, const Status& cause) override { monitor_.HandleDisconnect(peer, cause); }
+  void HandleDisconnect(PeerId peer, const Status& cause) override {
+    logged_admins_.erase(peer);
+    monitor_.HandleDisconnect(peer, cause);
+  }
   TimePoint Poll() override { return monitor_.Poll(); }
 
  private:
   Monitor& monitor_;
   Transport& transport_;
   AddressCheckServer address_server_;
+  std::set<PeerId> logged_admins_;  // Those that are connected.
 };
 
 }  // namespace
