@@ -20,6 +20,7 @@ using nlohmann::json;
 constexpr double kDefaultCleanTimeoutSeconds = 600;
 constexpr Duration kInspectionTimeout = 2s;
 constexpr Duration kReportTimeout = 2s;
+constexpr double kGibibyte = 1 << 30;
 
 // Writes runs of consecutive IDs as ranges, and fits one line.
 std::string FormatNodeList(const std::vector<NodeId>& nodes) {
@@ -34,21 +35,28 @@ std::string FormatNodeList(const std::vector<NodeId>& nodes) {
   return text;
 }
 
+std::vector<std::string> ListConditions(const json& node) {
+  std::vector<std::string> conditions;
+  if (!node.at("up")) conditions.emplace_back("down");
+  if (!node.at("in") && !node.at("joining")) conditions.emplace_back("out");
+  for (const char* flag : {"slow", "full", "flapping", "stalling", "joining", "silent"}) {
+    if (node.value(flag, false)) conditions.emplace_back(flag);
+  }
+  return conditions;
+}
+
 std::string FormatNodeConditions(const json& nodes) {
   std::map<std::string, std::vector<NodeId>> nodes_by_condition;
   std::map<std::string, size_t> up_counts_by_rack;
   for (const json& node : nodes) {
-    const NodeId id = node.at("id");
-    for (const char* flag : {"slow", "full", "flapping", "joining", "silent"}) {
-      if (node.value(flag, false)) nodes_by_condition[flag].push_back(id);
-    }
-    if (!node.at("up")) nodes_by_condition["down"].push_back(id);
-    if (!node.at("in") && !node.at("joining")) nodes_by_condition["out"].push_back(id);
+    for (const std::string& condition : ListConditions(node)) nodes_by_condition[condition].push_back(node.at("id"));
     up_counts_by_rack[node.at("rack")] += node.at("up") ? 1 : 0;
   }
   std::string text;
-  for (const auto& [condition, ids] : nodes_by_condition)
-    text += fmt::format("\n  {:<9}{}", condition, FormatNodeList(ids));
+  for (const auto& [condition, ids] : nodes_by_condition) {
+    text += fmt::format("\n  {:<9}{}{}", condition, FormatNodeList(ids),
+                        condition == "stalling" ? " (keeps losing takeovers)" : "");
+  }
   std::vector<std::string> down_racks;
   for (const auto& [rack, up_count] : up_counts_by_rack) {
     if (up_count == 0) down_racks.push_back(EscapeText(rack));
@@ -159,7 +167,6 @@ Status ShowStatus(const AdminSession& session) {
   });
   KASKADE_RETURN_IF_ERROR(status.status());
   const auto health = status->get<ClusterHealth>();
-  constexpr double kGibibyte = 1 << 30;
   double used_bytes = 0;
   double available_bytes = 0;
   for (const json& node : status->at("nodes")) {
@@ -180,6 +187,44 @@ Status ShowStatus(const AdminSession& session) {
                   health.up_node_count, health.node_count, FormatNodeConditions(status->at("nodes")),
                   FormatGroups(*status, health), FormatRecovery(*status, health), used_bytes / kGibibyte,
                   available_bytes / kGibibyte, FormatClusterVersion(*status), FormatQuarantine(*status)));
+  return {};
+}
+
+// Requires: all rows have the same size.
+std::string FormatTable(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const auto& row : rows) {
+    for (size_t column = 0; column + 1 < row.size(); ++column)
+      widths[column] = std::max(widths[column], row[column].size() + 2);
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    if (!text.empty()) text += '\n';
+    for (size_t column = 0; column < row.size(); ++column) text += fmt::format("{:<{}}", row[column], widths[column]);
+  }
+  return text;
+}
+
+Status ShowNodes(const AdminSession& session) {
+  const Result<json> status = session.CallMonitor({{"command", "status"}});
+  KASKADE_RETURN_IF_ERROR(status.status());
+  std::vector<std::vector<std::string>> rows = {
+      {"ID", "RACK", "ADDRESS", "WEIGHT", "GROUPS", "PRIMARIES", "USED_GIB", "FREE_GIB", "SINCE_S", "STATE"}};
+  for (const json& node : status->at("nodes")) {
+    const auto format_size = [&](const char* field) {
+      return fmt::format("{:.1f}", node.at(field).get<double>() / kGibibyte);
+    };
+    std::vector<std::string> conditions = ListConditions(node);
+    if (node.at("up")) conditions.insert(conditions.begin(), "up");
+    rows.push_back({node.at("id").dump(), EscapeText(node.at("rack").get<std::string>()),
+                    EscapeText(node.at("address").get<std::string>()), node.at("weight").dump(),
+                    node.at("target_count").dump(), node.at("primary_count").dump(), format_size("used_bytes"),
+                    format_size("available_bytes"), node.at("state_age_s").dump(),
+                    fmt::format("{}", fmt::join(conditions, ","))});
+  }
+  if (!status->value("is_map_store_ok", true))
+    fmt::print(stderr, "The map cannot change, and this table may be outdated.\n");
+  session.PrintResult({{"epoch", status->at("epoch")}, {"nodes", status->at("nodes")}}, FormatTable(rows));
   return {};
 }
 
@@ -278,6 +323,7 @@ Status WaitUntilClean(const AdminSession& session) {
 
 void AddStatusCommands(CommandLine& command_line) {
   AddAdminCommand(command_line, "status", "Show the health of the monitors, nodes and groups", ShowStatus);
+  AddAdminCommand(command_line, "nodes", "Show a table of the nodes", ShowNodes);
   auto key = std::make_shared<std::string>();
   AddAdminCommand(command_line, "locate", "Show the group of a key, and its nodes",
                   [key, &command_line](const AdminSession& session) {

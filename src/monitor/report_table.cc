@@ -98,6 +98,12 @@ void ReportTable::RecordDisplacement(NodeObservation& observation) const {
   observation.displacement_end_time = now + observation.displacement_probation;
 }
 
+bool ReportTable::IsDisplacedRepeatedly(NodeId node) const {
+  const NodeObservation& observation = GetObservation(node);
+  return observation.displacement_probation > options_.displacement_probation &&
+         clock_.now < observation.displacement_end_time + observation.displacement_probation;
+}
+
 void ReportTable::HandleDelta(const MapDelta& delta) {
   groups_.resize(state_.map.groups.size());
   serving_times_.resize(groups_.size(), TimePoint::min());

@@ -66,6 +66,8 @@ class ReportTable {
 
   // Whether `node` has lost a ballot so recently that it gets no primaries back yet.
   bool IsDisplaced(NodeId node) const { return clock_.now < GetObservation(node).displacement_end_time; }
+  // Whether it has lost a ballot again soon after such a probation, and has not led undisturbed since.
+  bool IsDisplacedRepeatedly(NodeId node) const;
   Duration GetTimeSinceChange(NodeId node) const { return clock_.now - GetObservation(node).changed_time; }
 
   // Returns null unless the primary has recently reported on `group`, in its current term or in a ballot of it.

@@ -31,7 +31,11 @@ bool NodePolicy::IsStable(NodeId node) const {
 }
 
 void NodePolicy::CountFlap(EpochBuilder& builder, NodeId node) const {
-  builder.EditLedger(node).flap_count = IsStable(node) ? 1 : builder.GetBase().GetLedger(node).flap_count + 1;
+  // A graceful stop starts a probation, but does not lengthen it.
+  const NodeStatus* status = reports_.FindStatus(node);
+  const uint32_t increment = status != nullptr && status->stopping ? 0 : 1;
+  const uint32_t previous_count = IsStable(node) ? 0 : builder.GetBase().GetLedger(node).flap_count;
+  builder.EditLedger(node).flap_count = std::max<uint32_t>(previous_count + increment, 1);
 }
 
 void NodePolicy::ApplyFailures(EpochBuilder& builder) const {
