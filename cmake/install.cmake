@@ -18,7 +18,7 @@ configure_file(packaging/kaskade.pc.in kaskade.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/kaskade.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
-install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/kaskade)
+install(FILES packaging/alerts.yml packaging/dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/kaskade)
 install(DIRECTORY docs examples TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
 

@@ -8,13 +8,16 @@ import re
 import select
 import signal
 import subprocess
+import urllib.parse
 
 import pytest
 
 from cluster.harness import REPOSITORY, wait_until
 from cluster.mounts import mount_tmpfs
+from s3.endpoint import Endpoint
 
 MONITOR_PORTS, NODE_PORT, GATEWAY_PORT, S3_PORT = (10000, 10001, 10002), 10003, 10004, 10005
+PROMETHEUS_PORT = 10006
 METRICS_PORTS = (*MONITOR_PORTS, NODE_PORT, GATEWAY_PORT)
 
 
@@ -100,6 +103,47 @@ def evaluate_rules(cluster, rules_path, ports, growing_metric=None):
 def list_alerts(cluster, rules_path):
     # These depend on how full and how fast the test machine's disks are.
     return evaluate_rules(cluster, rules_path, METRICS_PORTS) - {"KaskadeDiskNearlyFull", "KaskadeNodesSlow"}
+
+
+@contextlib.contextmanager
+def run_prometheus(cluster):
+    """Yields a function that returns the values of a query."""
+    targets = [f"{cluster.get_host()}:{port}" for port in METRICS_PORTS]
+    job = {"job_name": "kaskade", "scrape_interval": "1s", "static_configs": [{"targets": targets}]}
+    (cluster.directory / "prometheus.yml").write_text(json.dumps({"scrape_configs": [job]}))
+    options = [f"--web.listen-address={cluster.get_host()}:{PROMETHEUS_PORT}", "--storage.tsdb.path=prometheus"]
+
+    def run_query(query):
+        path = "/api/v1/query?" + urllib.parse.urlencode({"query": query})
+        reply = json.loads(fetch_text(cluster, PROMETHEUS_PORT, path))
+        assert reply["status"] == "success", (query, reply)
+        return [float(series["value"][1]) for series in reply["data"]["result"]]
+
+    with subprocess.Popen(["prometheus", "--config.file=prometheus.yml", *options], cwd=cluster.directory) as process:
+        try:
+            wait_until(lambda: "is Ready" in fetch_text(cluster, PROMETHEUS_PORT, "/-/ready"), "Prometheus is ready")
+            yield run_query
+        finally:
+            process.kill()
+
+
+def test_dashboard_queries_return_data(unit_cluster, package_prefix):
+    panels = json.loads((package_prefix / "share/kaskade/dashboard.json").read_text())["panels"]
+    queries = [target["expr"].replace("$__rate_interval", "5m") for panel in panels for target in panel["targets"]]
+    access_key, secret_key, _ = (unit_cluster.directory / "s3.keys").read_text().splitlines()[-1].split()
+    s3 = Endpoint(f"http://{unit_cluster.get_host()}:{S3_PORT}", access_key, secret_key).create_client()
+    s3.create_bucket(Bucket="clips")
+    with run_prometheus(unit_cluster) as run_query:
+
+        def has_data(query):
+            for state in ("on", "off"):
+                unit_cluster.run("maintenance", state)  # Commits an epoch.
+            for index in range(10):
+                s3.put_object(Bucket="clips", Key=str(index), Body=b"clip")
+            return any(value >= 0 for value in run_query(query))  # False for NaN.
+
+        for query in queries:
+            wait_until(lambda: has_data(query), query)
 
 
 def test_alert_rules_follow_the_exported_metrics(unit_cluster, package_prefix):

@@ -23,6 +23,16 @@ void WriteStoreMetrics(const Store& store, MetricsWriter& writer) {
                     static_cast<double>(store.GetDurableSequence()));
 }
 
+void WriteScrubMetrics(const ScrubProgress& progress, MetricsWriter& writer) {
+  writer.AddGauge("kaskade_store_scrub_running", "1 during a scrub pass.", progress.finished_fraction ? 1 : 0);
+  writer.AddGauge("kaskade_store_scrub_progress_ratio", "The finished part of the running scrub pass.",
+                  progress.finished_fraction.value_or(0));
+  writer.AddCounter("kaskade_store_scrub_bytes_total", "Bytes that the scrub has read; at least 4096 for a record.",
+                    static_cast<double>(progress.read_bytes));
+  writer.AddCounter("kaskade_store_scrub_passes_total", "Scrub passes that have ended since the process started.",
+                    static_cast<double>(progress.pass_count));
+}
+
 void WriteGroupMetrics(DataService& data_service, MetricsWriter& writer) {
   static constexpr std::array kStateNames = {
       std::pair(GroupState::kPeering, "peering"), std::pair(GroupState::kDegraded, "degraded"),
@@ -46,13 +56,22 @@ void WriteGroupMetrics(DataService& data_service, MetricsWriter& writer) {
 
 }  // namespace
 
-void WriteNodeMetrics(NodeId id, Node& node, const Store& store, MetricsWriter& writer) {
+void NodeMetrics::ObserveSync(const Store& store) {
+  if (std::exchange(durable_sequence_, store.GetDurableSequence()) == store.GetDurableSequence()) return;
+  const Duration sync_time = store.GetStatistics().last_sync_time;
+  if (std::exchange(last_sync_time_, sync_time) != sync_time) sync_seconds_.AddObservation(ToSeconds(sync_time));
+}
+
+void NodeMetrics::WriteMetrics(NodeId id, Node& node, const DiskStore& store, MetricsWriter& writer) const {
   const ClusterMap& map = node.GetMap();
   DataService* data_service = node.GetDataService();
   writer.AddGauge("kaskade_node_map_epoch", "Epoch of this node's map.", static_cast<double>(map.epoch));
   writer.AddGauge("kaskade_node_up", "1 if this node has booted and its map shows it as up.",
                   data_service != nullptr && map.GetNode(id).up ? 1 : 0);
+  request_timer_.WriteMetrics(writer);
+  writer.AddHistogram("kaskade_store_sync_seconds", "Duration of the journal's syncs.", sync_seconds_);
   WriteStoreMetrics(store, writer);
+  WriteScrubMetrics(store.GetScrubProgress(), writer);
   if (data_service != nullptr) WriteGroupMetrics(*data_service, writer);
 }
 

@@ -60,10 +60,14 @@ class NodeProcess final : private Actor {
                       fault_switches_->device_counters);
     }
     KASKADE_RETURN_IF_ERROR(OpenWitnessFile());
-    const TransportOptions transport_options = {.self = MakeNodePeer(options_.node.id),
-                                                .listen_address = options_.node.address,
-                                                .fault_switches = fault_switches_,
-                                                .client_memory_bytes = size_t{options_.client_memory_mb} << 20};
+    TransportOptions transport_options = {.self = MakeNodePeer(options_.node.id),
+                                          .listen_address = options_.node.address,
+                                          .fault_switches = fault_switches_,
+                                          .client_memory_bytes = size_t{options_.client_memory_mb} << 20};
+    if (!options_.metrics_address.empty()) {
+      metrics_ = std::make_unique<NodeMetrics>(loop_->GetClock());
+      transport_options.observe_reply = std::bind_front(&RequestTimer::HandleReply, &metrics_->request_timer());
+    }
     KASKADE_RETURN_IF_ERROR(MoveValue(Transport::Create(*loop_, config_, transport_options), transport_));
     options_.node.group.starts_takeovers = config_.takeover;
     if (fault_switches_) {
@@ -188,8 +192,10 @@ class NodeProcess final : private Actor {
   }
 
   Status ServeMetrics() {
-    if (options_.metrics_address.empty()) return {};
-    const auto collect = [this](MetricsWriter& writer) { WriteNodeMetrics(options_.node.id, *node_, *store_, writer); };
+    if (!metrics_) return {};
+    const auto collect = [this](MetricsWriter& writer) {
+      metrics_->WriteMetrics(options_.node.id, *node_, *store_, writer);
+    };
     return MoveValue(MetricsEndpoint::Create(*loop_, options_.metrics_address, collect), metrics_endpoint_);
   }
 
@@ -202,6 +208,7 @@ class NodeProcess final : private Actor {
   void HandleMessage(PeerId sender, Message&& message) override {
     if (fault_switches_ && sender.role == Role::kNode && fault_switches_->drop_peer_messages) return;
     if (transport_->AnswerClientQuery(sender, message)) return;
+    if (metrics_ && sender.role == Role::kClient) metrics_->request_timer().HandleRequest(sender, message);
     if (!node_) return starting_node_->HandleMessage(sender, std::move(message));
     if (const auto* reply = std::get_if<AddressCheckReply>(&message))
       return address_check_->HandleReply(sender, *reply);
@@ -228,6 +235,7 @@ class NodeProcess final : private Actor {
       node_deadline = std::min(node_deadline, starting_node_->Poll());
     }
     const TimePoint store_deadline = store_->Flush(loop_->GetClock().now);
+    if (metrics_) metrics_->ObserveSync(*store_);
     LogMapState();
     if (fault_switches_ && fault_switches_->accuse_peers) SendFalseFailureReport();
     if (node_->GetExitStatus()) loop_->Stop();
@@ -277,6 +285,7 @@ class NodeProcess final : private Actor {
   std::unique_ptr<WitnessFile> witness_file_;
   std::unique_ptr<DiskStore> store_;
   std::optional<ProofFile> proof_file_;
+  std::unique_ptr<NodeMetrics> metrics_;  // Null without a metrics address.
   std::unique_ptr<Transport> transport_;
   std::optional<WitnessService> witness_;
   std::optional<StartingNode> starting_node_;

@@ -133,6 +133,9 @@ TEST_F(DamageTest, FinishedScrubCoversTheRecordsOfItsStartAcrossARestart) {
   EXPECT_EQ(store_->GetScrubbedIndex(0), 0);
   store_.SkipTime(options_.scrub_interval);
   ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetScrubbedIndex(0) != 0; }));
+  EXPECT_EQ(store_->GetScrubProgress().pass_count, 1);
+  EXPECT_GE(store_->GetScrubProgress().read_bytes, 8 * 4096);
+  EXPECT_FALSE(store_->GetScrubProgress().finished_fraction);
   WriteSyncedPuts(9, 10);
   Reopen();
   EXPECT_EQ(store_->GetScrubbedIndex(0), 8);

@@ -349,6 +349,7 @@ class JournaledStore final : public DiskStore {
   }
 
   bool IsAudited(GroupId group) const override { return auditor_.IsAudited(group); }
+  ScrubProgress GetScrubProgress() const override { return scrubber_.GetProgress(); }
   LogIndex GetScrubbedIndex(GroupId group) const override { return scrubber_.GetScrubbedIndex(group); }
 
   void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,

@@ -66,6 +66,12 @@ struct DiskStoreOptions {
   std::shared_ptr<FileSystem> file_system;  // Null means the operating system's.
 };
 
+struct ScrubProgress {
+  std::optional<double> finished_fraction;  // Of the running pass; unset between passes.
+  uint64_t read_bytes = 0;                  // This and the next count since Open.
+  uint64_t pass_count = 0;
+};
+
 // The Store on a local file system (docs/formats.md). The destructor is the clean close: it makes all mutations
 // durable, stops the store's threads and drops pending callbacks. Tasks that it posted earlier may still be run.
 class DiskStore : public Store {
@@ -88,6 +94,8 @@ class DiskStore : public Store {
   virtual uint64_t GetBootNonce() const = 0;
   // Returns whether all mutations are durable, which a full disk can prevent. Only the destructor may follow.
   virtual bool CloseJournal() = 0;
+
+  virtual ScrubProgress GetScrubProgress() const = 0;
 
   // Writes the mutations since the last call as one batch, and starts a requested sync and due background work. The
   // driver calls it after each batch of events, after polling the node. Returns when it must be called again at the

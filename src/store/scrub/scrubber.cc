@@ -109,6 +109,17 @@ TimePoint Scrubber::Poll(TimePoint now) {
   return kNever;
 }
 
+ScrubProgress Scrubber::GetProgress() const {
+  ScrubProgress progress = totals_;
+  if (state_.scrub_cursor.instance == 0) return progress;
+  size_t finished_count = 0;
+  for (const auto& [id, group] : state_.groups)
+    finished_count += group->header.instance < state_.scrub_cursor.instance ? 1 : 0;
+  progress.finished_fraction =
+      static_cast<double>(finished_count) / static_cast<double>(std::max<size_t>(state_.groups.size(), 1));
+  return progress;
+}
+
 void Scrubber::LoadCursor() {
   const auto file = File::Open(state_.context.layout.scrub_cursor());
   if (!file.ok()) return;
@@ -181,6 +192,8 @@ void Scrubber::FinishStep(TimePoint start_time, const StepResult& result) {
   GroupStorage* group = state_.FindInstance(result.cursor.instance);
   if (group == nullptr || result.group_finished) AdvanceToNextGroup(result.cursor.instance);
   if (state_.scrub_cursor.instance == 0) coverage_.FinishPass();
+  totals_.pass_count += state_.scrub_cursor.instance == 0 ? 1 : 0;
+  totals_.read_bytes += result.charged_bytes;
   SaveCursor();
   if (group == nullptr) return;
   // What this pass finds is no reason for another pass.

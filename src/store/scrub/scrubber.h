@@ -27,6 +27,7 @@ class Scrubber {
   void LoadCursor();
   // Starts the next step if it is due. Returns the next deadline.
   TimePoint Poll(TimePoint now);
+  ScrubProgress GetProgress() const;
   LogIndex GetScrubbedIndex(GroupId group) const {
     return coverage_.GetScrubbedIndex(state_, group, ReadSystemClock().unix_us);
   }
@@ -47,6 +48,7 @@ class Scrubber {
   Checkpointer& checkpointer_;
   BlobStore& blobs_;
   ScrubCoverage coverage_;
+  ScrubProgress totals_;
   bool running_ = false;
   bool follows_damage_ = false;  // The current pass.
   uint64_t total_bytes_ = 0;     // The most that the store has held during the current pass.
