@@ -41,7 +41,8 @@ struct ChangePage {
 struct ChangeOptions {
   std::string prefix;
   std::string cursor;           // From GetCursor of a stream with the same prefix. Without one, all objects come first.
-  bool skips_existing = false;  // Without a cursor, the stream starts at the present instead.
+  bool skips_existing = false;  // Without a cursor, it omits the writes from before its first Read instead, and may
+                                // omit any until its first current page.
   uint32_t page_size = 1000;    // A page ends soon after this many changes.
 };
 

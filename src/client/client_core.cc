@@ -122,7 +122,7 @@ class ClientCoreImpl final : public ClientCore {
   void ListFeedGroups(HashRange range, Callback<Result<std::vector<FeedGroup>>> done) override {
     WaitForMap(context_->options.client.timeout, [this, range, done = std::move(done)](Status status) {
       const ClusterMap& map = context_->map;
-      if (status.ok()) status = CheckFeedVersion(map);
+      if (status.ok()) status = CheckFeedVersion(*context_);
       if (!status.ok()) return done(status);
       std::vector<FeedGroup> groups;
       for (const GroupId group : ListGroupsInRange(map, range)) groups.push_back({group, GetGroupRange(map, group)});

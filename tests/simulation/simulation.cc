@@ -8,6 +8,7 @@
 #include "simulation/convergence.h"
 #include "simulation/describe.h"
 #include "simulation/fault_injector.h"
+#include "simulation/feed_consumer.h"
 #include "simulation/read_prober.h"
 #include "simulation/rolling_upgrade.h"
 
@@ -25,7 +26,8 @@ class Simulation {
         invariants_(cluster_),
         history_(cluster_),
         ballot_coverage_(cluster_),
-        prober_(cluster_, invariants_, history_.GetKeys()) {}
+        prober_(cluster_, invariants_, history_.GetKeys()),
+        has_feed_consumer_(static_cast<uint32_t>(seed) % 3 == 2) {}
 
   Environment& GetEnvironment() { return environment_; }
 
@@ -38,6 +40,7 @@ class Simulation {
       return std::ranges::all_of(clients_, &ClientProcess::IsIdle) ? Problem() : "it outlasts its timeout";
     });
     VerifyCluster();
+    if (feed_consumer_) VerifyFeedConsumer();
     invariants_.CheckClaims();
     history_.Check(invariants_);
   }
@@ -65,6 +68,7 @@ class Simulation {
     for (uint32_t index = 0; index < environment_.scenario.client_count; ++index) {
       clients_.emplace_back(cluster_, history_, index, false).Start();
     }
+    if (has_feed_consumer_) feed_consumer_.emplace(cluster_, invariants_).Start();
     injector_.emplace(cluster_, invariants_);
     if (upgrade_) upgrade_->ScheduleRestarts();
     environment_.RunUntil(environment_.fault_end_time);
@@ -91,6 +95,14 @@ class Simulation {
     for (const RequestKind kind : {RequestKind::kGet, RequestKind::kPut}) {
       RunRequests(verifier, kind, [](uint32_t) { return true; });
     }
+  }
+
+  void VerifyFeedConsumer() {
+    feed_consumer_->Start();
+    const uint64_t end_count = feed_consumer_->GetRoundCount() + 2;
+    WaitUntil("stuck feed",
+              [&] { return feed_consumer_->GetRoundCount() >= end_count ? Problem() : "it is not current"; });
+    feed_consumer_->CheckFinalCopy();
   }
 
   // Whether the primary of a lost group has started its new lineage with a missing payload.
@@ -151,7 +163,9 @@ class Simulation {
   ClientHistory history_;
   BallotCoverage ballot_coverage_;
   ReadProber prober_;
+  const bool has_feed_consumer_;
   std::deque<ClientProcess> clients_;
+  std::optional<FeedConsumer> feed_consumer_;
   std::optional<FaultInjector> injector_;
   std::optional<RollingUpgrade> upgrade_;
 };

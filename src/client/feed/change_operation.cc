@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/instrumentation.h"
 #include "base/status.h"
 #include "client/client_context.h"
 #include "client/feed/feed_page_operation.h"
@@ -16,6 +17,7 @@ constexpr Duration kPollTimePerNode = 200us;
 // Returns the index of the newest change in the voter's log, or a higher one.
 LogIndex GetNewestIndex(const FeedStatus& status) {
   LogIndex index = status.required_index;
+  if (KASKADE_PLANTED_BUG("feed_ignores_tail")) return index;
   for (const TailKey& tail_key : status.tail) index = std::max(index, tail_key.index);
   return index;
 }
@@ -95,7 +97,7 @@ void ChangeOperation::Fail(const Status& cause) {
 Status ChangeOperation::PrepareRound() {
   const ClusterMap& map = context_.map;
   ChangeStreamState& state = *state_;
-  KASKADE_RETURN_IF_ERROR(CheckFeedVersion(map));
+  KASKADE_RETURN_IF_ERROR(CheckFeedVersion(context_));
   if (state.groups.size() != map.groups.size()) {
     const std::vector<GroupId> group_ids = ListGroupsInRange(map, {});
     std::vector<HashRange> ranges(group_ids.size());
@@ -113,7 +115,7 @@ Status ChangeOperation::PrepareRound() {
     group.known_index = GetCursor(group_id).feed.source.index;
     group.is_current = false;
   }
-  for (ChangeStreamState::Node& node : state.nodes) node.is_fresh = false;
+  for (ChangeStreamState::Node& node : state.nodes) node.is_fresh &= KASKADE_PLANTED_BUG("feed_counts_earlier_polls");
   return {};
 }
 
@@ -137,6 +139,8 @@ void ChangeOperation::SendPolls() {
     group.is_queued = false;
     EvaluateGroup(group_id);
   }
+  if (std::exchange(state_->evaluated_epoch, map.epoch) == map.epoch) return;
+  for (const auto& [group_id, group] : state_->groups) EvaluateGroup(group_id);
 }
 
 void ChangeOperation::RequestPages() {
@@ -163,6 +167,7 @@ void ChangeOperation::RequestPages() {
 void ChangeOperation::HandlePage(const FeedPage& page) {
   const auto group = state_->groups.find(page.group);
   if (group == state_->groups.end()) return;
+  if (GetCursor(page.group).skips_existing && !group->second.ReachesTarget(page.lineage, page.applied.index)) return;
   const Epoch lineage = GetCursor(page.group).feed.lineage;
   if (!state_->cursor.HandlePage(GetCursor(page.group), page, changes_)) return;
   group->second.failure_count = 0;
@@ -176,9 +181,8 @@ void ChangeOperation::EvaluateGroup(GroupId group_id) {
   ChangeStreamState::Group& group = found->second;
   if (!group.is_current) UpdateTarget(group_id);
   const ChangeCursor::Group& cursor = GetCursor(group_id);
-  if (!group.is_current && group.target && !cursor.skips_existing && !cursor.is_rescanning &&
-      cursor.feed.lineage == group.target->lineage && cursor.feed.position >= group.target->index &&
-      cursor.feed.IsComplete()) {
+  if (!group.is_current && !cursor.skips_existing && !cursor.is_rescanning && cursor.feed.IsComplete() &&
+      group.ReachesTarget(cursor.feed.lineage, cursor.feed.position)) {
     group.is_current = true;
     --state_->pending_group_count;
     deadline_ = context_.ComputeDeadline();
@@ -223,8 +227,10 @@ TargetSet ChangeOperation::ListSources(GroupId group_id) const {
     const FeedStatus* status = FindStatus(voter.node, group_id);
     if (status == nullptr || !state_->nodes[voter.node].is_responsive || status->lineage < cursor.feed.lineage)
       continue;
-    if (cursor.skips_existing || status->lineage > cursor.feed.lineage ||
-        (status->applied_index > cursor.feed.position && status->applied_index >= cursor.feed.source.index)) {
+    const bool is_ahead = status->lineage > cursor.feed.lineage || (status->applied_index > cursor.feed.position &&
+                                                                    status->applied_index >= cursor.feed.source.index);
+    if (cursor.skips_existing ? state_->groups.at(group_id).ReachesTarget(status->lineage, status->applied_index)
+                              : is_ahead) {
       sources.insert(status->is_primary ? sources.begin() : sources.end(), voter.node);
     }
   }

@@ -18,6 +18,10 @@ struct ChangeStreamState {
   };
 
   struct Group {
+    bool ReachesTarget(Epoch lineage, LogIndex index) const {
+      return target && lineage == target->lineage && index >= target->index;
+    }
+
     size_t cursor_index = 0;  // In `cursor.groups`.
     // No write from before the round is later. It comes from a pair of voters that answered during the round.
     std::optional<Target> target;
@@ -39,6 +43,7 @@ struct ChangeStreamState {
   std::vector<Node> nodes;
   size_t pending_group_count = 0;  // Of those that are not current. With 0, the next read starts a round.
   std::deque<GroupId> lagging_groups;
+  Epoch evaluated_epoch = 0;  // All groups have been evaluated with the voters of this map.
   TimePoint next_poll_time = TimePoint::min();
   Duration stalled_time{};  // How long the reads have run since a pending group last advanced.
 };

@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/instrumentation.h"
 
 namespace kaskade {
 
 FeedStep FeedCursor::HandlePage(const FeedPage& page) {
-  if (page.range != range || page.lineage < lineage) return {};
+  if (page.range != range && !KASKADE_PLANTED_BUG("feed_ignores_hash_range")) return {};
+  if (page.lineage < lineage && !KASKADE_PLANTED_BUG("feed_accepts_older_lineage")) return {};
+  if (KASKADE_PLANTED_BUG("feed_ignores_lineage")) lineage = page.lineage;
   const FeedCursor previous = *this;
   FeedStep step;
   // In one history, a later term has higher indexes. Otherwise an override of the map has abandoned committed entries.
@@ -16,10 +19,11 @@ FeedStep FeedCursor::HandlePage(const FeedPage& page) {
     if (source.index != 0 || lineage != 0) step.reset = FeedReset::kLoss;
     *this = {.range = range, .lineage = page.lineage};
   }
-  if (page.after_index <= position && page.applied >= source) {
+  if ((page.after_index <= position || KASKADE_PLANTED_BUG("feed_accepts_page_after_gap")) &&
+      (page.applied >= source || KASKADE_PLANTED_BUG("feed_accepts_lagging_source"))) {
     source = page.applied;
-    if (position == 0) start_index = page.applied.index;
-    if (page.purge_horizon > std::max(position, start_index)) {
+    if (position == 0 || KASKADE_PLANTED_BUG("feed_raises_start_index")) start_index = page.applied.index;
+    if (page.purge_horizon > std::max(position, start_index) && !KASKADE_PLANTED_BUG("feed_ignores_purge_horizon")) {
       step.reset = FeedReset::kPurge;
       position = start_index = 0;
     } else {

@@ -5,8 +5,9 @@
 
 namespace kaskade {
 
-Status CheckFeedVersion(const ClusterMap& map) {
-  if (map.HasVersion(ClusterVersion::kUpgradedServers)) return {};
+Status CheckFeedVersion(ClientContext& context) {
+  if (context.map.HasVersion(ClusterVersion::kUpgradedServers)) return {};
+  context.map_cache.RequestRefresh();
   return {StatusCode::kUnavailable, "the feed needs cluster version 2; upgrade all monitors and nodes first"};
 }
 

@@ -4,8 +4,8 @@
 
 namespace kaskade {
 
-// Returns an error unless the nodes of `map` serve the feed.
-Status CheckFeedVersion(const ClusterMap& map);
+// Returns an error, and looks for a newer map, unless the nodes serve the feed.
+Status CheckFeedVersion(ClientContext& context);
 
 // Reads one page of one group from its voters in turn, starting with the primary. It reports no node as suspect.
 class FeedPageOperation final : public ClientOperation {

@@ -64,7 +64,7 @@ std::optional<FeedPage> FeedPageServer::StartPage(GroupId group_id) const {
   Group* group = groups_.Find(group_id);
   if (group == nullptr || !IsFeedEligible(*group) || group->IsCatchingUp()) return std::nullopt;
   // An interrupted catch-up has replaced records by some past the applied index. A page would omit their keys.
-  if (FindCopiedRecord(group->replica())) return std::nullopt;
+  if (FindCopiedRecord(group->replica()) && !KASKADE_PLANTED_BUG("feed_serves_copied_records")) return std::nullopt;
   return MakeEmptyPage(group->replica());
 }
 
@@ -78,6 +78,7 @@ void FeedPageServer::ScanRecords(Job& job, size_t limit, FeedPage& page) {
   std::vector<ObjectRecord> records = context_.store.ScanByIndex(page.group, page.after_index, limit);
   // PrefetchScan has visited the records too.
   poll_cost_ += (2 * ScanBudget::kSeekCost) + (((2 * ScanBudget::kVisitCost) + ScanBudget::kCopyCost) * records.size());
+  if (KASKADE_PLANTED_BUG("feed_page_ends_inside_index") && records.size() > limit) records.resize(limit);
   page.is_truncated = records.size() >= limit && records.back().position.index < page.applied.index;
   if (page.is_truncated) page.through_index = records.back().position.index;
   LogIndex previous_index = page.after_index;

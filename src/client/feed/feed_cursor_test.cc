@@ -1,0 +1,93 @@
+#include "client/feed/feed_cursor.h"
+
+#include <gtest/gtest.h>
+
+#include "client/feed/feed_watch.h"
+#include "kaskade/batch.h"
+
+namespace kaskade {
+namespace {
+
+// Returns a page with one put, at `through_index`.
+FeedPage MakePage(LogIndex after_index, LogIndex through_index, LogIndex applied_index, LogIndex purge_horizon = 0) {
+  return {.applied = {1, applied_index},
+          .purge_horizon = purge_horizon,
+          .after_index = after_index,
+          .through_index = through_index,
+          .records = {{{1, through_index}, EntryKind::kPut, "key"}}};
+}
+
+TEST(FeedCursorTest, IgnoresPagesAfterAGapOrOfALaggingVoter) {
+  FeedCursor cursor;
+  EXPECT_EQ(cursor.HandlePage(MakePage(0, 2, 9)).records.size(), 1);
+  EXPECT_FALSE(cursor.HandlePage(MakePage(3, 9, 9)).has_changed);
+  EXPECT_FALSE(cursor.HandlePage(MakePage(2, 5, 5)).has_changed);
+  EXPECT_TRUE(cursor.HandlePage(MakePage(0, 2, 9)).records.empty());
+  EXPECT_FALSE(cursor.IsComplete());
+  cursor.HandlePage(MakePage(1, 9, 9));
+  EXPECT_TRUE(cursor.IsComplete());
+}
+
+TEST(FeedCursorTest, ResetsOnlyIfTombstonesAfterItsStartWerePurged) {
+  FeedCursor cursor;
+  cursor.HandlePage(MakePage(0, 2, 9, 8));
+  EXPECT_EQ(cursor.HandlePage(MakePage(2, 3, 12, 9)).reset, FeedReset::kNone);
+  EXPECT_EQ(cursor.HandlePage(MakePage(3, 4, 12, 10)).reset, FeedReset::kPurge);
+  EXPECT_EQ(cursor.position, 0);
+}
+
+TEST(FeedCursorTest, ResetsForAHigherLineageOrAForkAndIgnoresALowerLineage) {
+  FeedCursor cursor;
+  cursor.HandlePage(MakePage(0, 5, 5));
+  FeedPage page = MakePage(5, 7, 7);
+  page.lineage = 2;
+  EXPECT_EQ(cursor.HandlePage(page).reset, FeedReset::kLoss);
+  EXPECT_FALSE(cursor.HandlePage(MakePage(0, 9, 9)).has_changed);
+  page.after_index = 0;
+  EXPECT_EQ(cursor.HandlePage(page).records.size(), 1);
+  page.applied = {2, 7};
+  EXPECT_EQ(cursor.HandlePage(page).reset, FeedReset::kLoss);
+}
+
+TEST(FeedCursorTest, ChildContinuesAndTakesOnlyPagesOfItsOwnRange) {
+  FeedCursor parent;
+  parent.HandlePage(MakePage(0, 5, 5));
+  FeedCursor child = parent.MakeChild(MakeEqualRange(0, 2));
+  FeedPage page = MakePage(5, 7, 7);
+  page.range = MakeEqualRange(1, 2);
+  EXPECT_FALSE(child.HandlePage(page).has_changed);
+  page.range = child.range;
+  EXPECT_EQ(child.HandlePage(page).records.size(), 1);
+}
+
+TEST(FeedWatchTest, KeepsOmittedStatusesAndIgnoresAnOlderReply) {
+  FeedWatch watch;
+  FeedPollReply snapshot{.token = {5, 1}, .is_snapshot = true, .statuses = {{1, true}, {2, true}}};
+  FeedPollReply newer{.token = {5, 3}, .statuses = {{2, false}}};
+  FeedPollReply older{.token = {5, 2}, .statuses = {{2, true}}};
+  for (FeedPollReply* reply : {&snapshot, &newer, &older}) watch.HandleReply(*reply);
+  EXPECT_NE(watch.FindStatus(1), nullptr);
+  EXPECT_EQ(watch.FindStatus(2), nullptr);
+  FeedPollReply after_restart{.token = {6, 1}, .is_snapshot = true};
+  EXPECT_EQ(watch.HandleReply(after_restart), (std::vector<GroupId>{1, 2}));
+  EXPECT_EQ(watch.FindStatus(1), nullptr);
+}
+
+TEST(HashRangeTest, RangesOfAnyCountPartitionTheGroups) {
+  for (const size_t group_count : {1, 48, 1000, 80'000}) {
+    ClusterMap map;
+    map.groups.resize(group_count);
+    GroupId next_group = 0;
+    for (size_t index = 0; index < 256; ++index) {
+      for (const GroupId group : ListGroupsInRange(map, MakeEqualRange(index, 256))) ASSERT_EQ(group, next_group++);
+    }
+    EXPECT_EQ(next_group, group_count);
+    for (int number = 0; number < 1000; ++number) {
+      const auto hash = static_cast<uint32_t>(GetKeyHash(std::to_string(number)) >> 32);
+      ASSERT_TRUE(GetGroupRange(map, map.GetGroupOfKey(std::to_string(number))).Contains({hash, hash}));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kaskade

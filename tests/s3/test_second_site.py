@@ -1,0 +1,104 @@
+"""The copy at a second site of docs/changes.md: `kaskade changes` and examples/mirror_bucket.py."""
+
+import itertools
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster.harness import TIMEOUT_S, wait_until
+from s3.endpoint import Endpoint
+
+MIRROR = Path(__file__).parents[2] / "examples" / "mirror_bucket.py"
+BUCKET = "clips"
+
+
+def read_bucket(s3, bucket):
+    keys = [item["Key"] for item in s3.list_objects_v2(Bucket=bucket).get("Contents", [])]
+    return {key: s3.get_object(Bucket=bucket, Key=key)["Body"].read() for key in keys}
+
+
+@pytest.fixture
+def source(start_cluster):
+    """One group, which keeps a tombstone for one entry."""
+    cluster = start_cluster(nodes=6, groups=1, s3=True)
+    cluster.stop()
+    cluster.config_path.write_text("tombstone_retention_entries = 1\n" + cluster.config_path.read_text())
+    cluster.start(s3=True)
+    Endpoint.from_cluster(cluster).create_client().create_bucket(Bucket=BUCKET)
+    return cluster
+
+
+@pytest.fixture
+def run_mirror(source, endpoint, bucket, tmp_path):
+    """The function returns the kinds of the changes, and the mirror's output."""
+    endpoints = {"source": Endpoint.from_cluster(source), "target": endpoint}
+    (tmp_path / "credentials").write_text(
+        "".join(
+            f"[{name}]\naws_access_key_id = {site.access_key}\naws_secret_access_key = {site.secret_key}\n"
+            for name, site in endpoints.items()
+        )
+    )
+    command = [sys.executable, MIRROR, "--target-bucket", bucket, "--state-directory", tmp_path]
+    for name, site in endpoints.items():
+        command += [f"--{name}-profile", name, f"--{name}-endpoint", site.url]
+    environment = {**os.environ, "AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "credentials")}
+
+    def run_once():
+        lines = source.run("changes", f"s3://{BUCKET}", "--json", "--print-cursor", "--cursor", tmp_path / "cursor")
+        result = subprocess.run(command, input=lines.stdout, env=environment, stdout=subprocess.PIPE, timeout=TIMEOUT_S)
+        assert result.returncode == 0
+        return [json.loads(line)["change"] for line in lines.stdout.splitlines()], result.stdout
+
+    return run_once
+
+
+def test_copy_follows_writes_and_deletes_what_it_missed(source, run_mirror, s3, bucket, tmp_path):
+    client = Endpoint.from_cluster(source).create_client()
+    for key in "abcd":
+        client.put_object(Bucket=BUCKET, Key=key, Body=key.encode(), ContentType="video/mp4")
+    run_mirror()
+    assert read_bucket(s3, bucket) == read_bucket(client, BUCKET)
+    assert s3.head_object(Bucket=bucket, Key="a")["ContentType"] == "video/mp4"
+
+    client.put_object(Bucket=BUCKET, Key="a", Body=b"new")
+    client.delete_object(Bucket=BUCKET, Key="b")
+
+    def is_purged():
+        source.put_object("filler", b"")
+        lines = source.run("changes", f"s3://{BUCKET}", "--print-cursor", "--cursor", tmp_path / "cursor").stdout
+        return b"rescan" in lines
+
+    wait_until(is_purged, "the purge")
+    kinds, _ = run_mirror()
+    assert "rescan" in kinds
+    assert read_bucket(s3, bucket) == {"a": b"new", "c": b"c", "d": b"d"}
+
+
+def test_copy_keeps_what_the_source_has_lost(source, run_mirror, s3, bucket):
+    client = Endpoint.from_cluster(source).create_client()
+    for key in ("replaced", "unchanged"):
+        client.put_object(Bucket=BUCKET, Key=key, Body=b"old")
+    source.wait_until_clean()
+    survivor, *destroyed = (f"node:{node}" for node in source.run_json("locate", "key")["voters"])
+    source.apply_fault("stop", survivor)
+    for key in ("replaced", "lost"):
+        client.put_object(Bucket=BUCKET, Key=key, Body=b"new")
+    run_mirror()
+
+    for action, target in itertools.product(("kill", "wipe"), destroyed):
+        source.apply_fault(action, target)
+    source.apply_fault("restart", survivor)
+    wait_until(lambda: source.run("declare-lost", *destroyed, "--yes", check=False).returncode == 0, "declare-lost")
+    for target in destroyed:
+        source.apply_fault("restart", target)
+    client.put_object(Bucket=BUCKET, Key="later", Body=b"new")
+    assert read_bucket(client, BUCKET) == {"replaced": b"old", "unchanged": b"old", "later": b"new"}
+
+    kinds, output = run_mirror()
+    assert "loss" in kinds
+    assert sorted(line.split()[-1] for line in output.splitlines()) == [b'"lost"', b'"replaced"']
+    assert read_bucket(s3, bucket) == {"replaced": b"new", "unchanged": b"old", "later": b"new", "lost": b"new"}
