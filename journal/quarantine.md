@@ -51,6 +51,7 @@ An independent tester broke the first version within minutes, never by a lost co
 |---|---|
 | A second `restore --overwrite` brought back the superseded version | A restored version stays while an older one of its key does |
 | A key that was deleted after the fork came back | The voters are asked for its tombstone |
+| Found later by reading: it also came back once that tombstone was purged | An absent key is a conflict unless both histories are in one term at the purge horizon. Comparing the horizon with the version's index is no proof, since the fork may lie far below it. `--create` is for the rest, because `--overwrite` would replace newer values too. |
 | One node holds only some records of an S3 upload. Restoring them made 3 of 8 readable objects unreadable, and a restored bucket deletion removed later objects. | Only objects and new buckets are restored. A multipart object becomes a plain one, since a restored manifest would race the sweeper. (The first fix restored the parts and checked them before the manifest.) |
 | The tail of a copy whose fork only the term ends showed was filed as truncated | The first absent record marks the copy |
 | `safe-to-destroy` ignored the quarantine | It refuses |

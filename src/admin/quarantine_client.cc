@@ -102,19 +102,24 @@ Status QuarantineClient::ReadPayload(const QuarantineItem& item, const std::func
                    record.crc32c);
 }
 
-Result<std::optional<ObjectRecord>> QuarantineClient::FindAppliedRecord(const std::string& key) {
+Result<std::optional<ObjectRecord>> QuarantineClient::FindAppliedRecord(const ObjectRecord& quarantined) {
   std::map<NodeId, QuarantineRequest> requests;
-  for (const Member voter : map_.groups.at(map_.GetGroupOfKey(key)).voters) {
-    if (map_.IsLive(voter)) requests[voter.node] = {.action = Action::kLookUp, .versions = {{key}}};
+  for (const Member voter : map_.groups.at(map_.GetGroupOfKey(quarantined.key)).voters) {
+    if (map_.IsLive(voter))
+      requests[voter.node] = {.action = Action::kLookUp,
+                              .versions = {{.key = quarantined.key, .position = quarantined.position}}};
   }
   const std::map<NodeId, QuarantineReply> replies = admin_.CallQuarantines(requests, timeout_);
   if (replies.empty()) return MakeError(StatusCode::kUnavailable, "no voter of its group answers");
   std::optional<ObjectRecord> newest;
+  bool may_be_purged = false;
   for (const auto& [node, reply] : replies) {
+    may_be_purged |= reply.code == StatusCode::kOutcomeUnknown;
     for (const QuarantinedVersion& version : reply.versions) {
       if (!newest || newest->position < version.record.position) newest = version.record;
     }
   }
+  if (!newest && may_be_purged) return MakeError(StatusCode::kOutcomeUnknown, "its tombstone may have been purged");
   return newest;
 }
 

@@ -42,8 +42,9 @@ class QuarantineClient {
   // Passes the payload of the put `item` to `consume`, each chunk from the first holder that can read it. The bytes are
   // right only if it succeeds.
   Status ReadPayload(const QuarantineItem& item, const std::function<Status(const Bytes&)>& consume);
-  // Returns the newest put or tombstone of `key` that a live voter has applied. A client cannot read a tombstone.
-  Result<std::optional<ObjectRecord>> FindAppliedRecord(const std::string& key);
+  // Returns the newest put or tombstone that a live voter has applied to the key of `quarantined`. A client cannot read
+  // a tombstone. Fails with kOutcomeUnknown if there is none, but one from after the fork may have been purged.
+  Result<std::optional<ObjectRecord>> FindAppliedRecord(const ObjectRecord& quarantined);
 
  private:
   Result<QuarantineReply> CallNode(NodeId node, const QuarantineRequest& request);

@@ -28,6 +28,7 @@ struct QuarantineOptions {
   bool selects_all = false;
   bool includes_truncated = false;
   bool overwrites = false;
+  bool creates = false;
   bool is_dry_run = false;
   bool is_confirmed = false;
 };
@@ -141,8 +142,9 @@ Status RestoreVersions(const CommandLine& command_line, const AdminSession& sess
       OpenClientAs({Role::kAdmin}, *command_line.GetConfigPath(),
                    {.timeout = std::chrono::ceil<std::chrono::milliseconds>(session.timeout)});
   KASKADE_RETURN_IF_ERROR(client.status());
-  VersionRestorer restorer(listing->client, **client,
-                           {options.target_key, options.key.has_value(), options.overwrites, options.is_dry_run});
+  VersionRestorer restorer(
+      listing->client, **client,
+      {options.target_key, options.key.has_value(), options.overwrites, options.creates, options.is_dry_run});
   using Outcome = RestoreOutcome;
   json result = {{"versions", json::array()}, {"silent_nodes", listing->silent_nodes}};
   size_t restored_count = 0;
@@ -161,7 +163,8 @@ Status RestoreVersions(const CommandLine& command_line, const AdminSession& sess
     }
     if (outcome == Outcome::kFailed) error = attempt.status().AddContext(EscapeText(record.key));
     if (outcome == Outcome::kConflict && error.ok()) {
-      error = MakeError(StatusCode::kConditionFailed, "{} was written or deleted later; see --as and --overwrite",
+      error = MakeError(StatusCode::kConditionFailed,
+                        "{} may have been written or deleted later; see --as, --create and --overwrite",
                         EscapeText(options.target_key.value_or(record.key)));
     }
     const char* name = kOutcomeNames.at(static_cast<size_t>(outcome));
@@ -210,6 +213,7 @@ void AddQuarantineCommands(CommandLine& command_line) {
       },
       kTimeoutSeconds, &parent);
   AddSelectionOptions(restore, *options, /*is_change=*/true);
+  restore.add_flag("--create", options->creates, "Restore absent keys even if they may have been deleted later");
   restore.add_flag("--overwrite", options->overwrites, "Replace later values too");
   restore.add_option("--as", options->target_key, "Write to this key instead, and keep the version quarantined")
       ->needs("KEY");

@@ -57,7 +57,7 @@ Result<RestoreOutcome> VersionRestorer::RestoreVersion(const QuarantineItem& ite
   // The current version may lack its payload, and then this is the last copy.
   if (has_same_content && ReadWholeObject(client_, key).ok()) return kCurrent;
   if (!options_.is_key_named && IsInternalS3Record(*info, is_delete, !current.ok())) return kInternal;
-  if (!has_same_content && !options_.overwrites) {
+  if (!has_same_content && !options_.overwrites && (current.ok() || !options_.creates)) {
     const Result<bool> is_newer = options_.target_key ? !current.ok() : IsNewerThanCurrent(record, current);
     KASKADE_RETURN_IF_ERROR(is_newer.status());
     if (!*is_newer) return kConflict;
@@ -75,7 +75,8 @@ Result<RestoreOutcome> VersionRestorer::RestoreVersion(const QuarantineItem& ite
 
 Result<bool> VersionRestorer::IsNewerThanCurrent(const ObjectRecord& record, const Result<ObjectInfo>& current) {
   if (current.ok()) return PrecedesRecord(current->version, current->modified_unix_us, record);
-  const Result<std::optional<ObjectRecord>> tombstone = quarantine_.FindAppliedRecord(record.key);
+  const Result<std::optional<ObjectRecord>> tombstone = quarantine_.FindAppliedRecord(record);
+  if (tombstone.code() == StatusCode::kOutcomeUnknown) return false;
   KASKADE_RETURN_IF_ERROR(tombstone.status());
   if (!*tombstone) return true;
   // A tombstone has the time of the put that it deleted (rule M), so only a common term proves the order.

@@ -12,7 +12,7 @@ enum class RestoreOutcome : uint8_t {
   kRestored,
   kCurrent,     // The key has that content already.
   kSuperseded,  // A newer version of the key is quarantined.
-  kConflict,    // The key was written or deleted after the fork.
+  kConflict,    // The key was, or may have been, written or deleted after the fork.
   kUnverified,
   kInternal,  // A record of the S3 gateways that is valid only together with others.
   kFailed,
@@ -22,6 +22,7 @@ struct RestoreOptions {
   std::optional<std::string> target_key;
   bool is_key_named = false;  // The operator has chosen this key, and not a range of keys.
   bool overwrites = false;
+  bool creates = false;  // An absent key is restored even if it was, or may have been, deleted after the fork.
   bool is_dry_run = false;
 };
 

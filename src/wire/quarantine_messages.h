@@ -32,7 +32,9 @@ struct QuarantineRequest {
     kList,     // The next page of the versions whose key has `prefix`, after `versions.front()` if there is one.
     kRead,     // The next chunk of the payload of `versions.front()`, from `offset`.
     kDiscard,  // Erases `versions`. The reply follows the sync.
-    kLookUp,   // The applied put or tombstone of the key of `versions.front()` in its placement group, if any.
+    // The applied put or tombstone of the key of `versions.front()` in its placement group, if any. The code is
+    // kOutcomeUnknown if there is none, but a tombstone that is newer than that version may have been purged.
+    kLookUp,
   };
 
   uint64_t tag = 0;

@@ -1,6 +1,7 @@
 """What an operator does with the quarantine after a fork, and forks that move groups."""
 
 import contextlib
+import json
 
 import botocore.exceptions
 import pytest
@@ -19,9 +20,9 @@ def start_scenario(generator):
     """Yields a function that starts a cluster with objects, and saves a snapshot of all but `late_nodes`."""
     with contextlib.ExitStack() as stack:
 
-        def start(node_count, late_nodes, group_count=2, saves_site=True):
+        def start(node_count, late_nodes, group_count=2, saves_site=True, settings=""):
             deployment = stack.enter_context(FaultDeployment())
-            deployment.start_cluster(node_count, group_count)
+            deployment.start_cluster(node_count, group_count, settings)
             scenario = stack.enter_context(contextlib.closing(ForkScenario(deployment, generator, late_nodes)))
             scenario.write_random_keys(40)
             if saves_site:
@@ -192,3 +193,29 @@ def test_restore_keeps_a_later_delete(start_scenario):
     scenario.start_late_nodes()
     scenario.assert_displaced_writes_are_listed("--truncated")
     scenario.restore_displaced_writes("--truncated")
+
+
+def test_restore_needs_an_option_for_a_key_whose_tombstone_may_be_purged(start_scenario):
+    """A store purges lazily, so the key has no tombstone from the start. The two states are the same."""
+    deployment, scenario = start_scenario(3, [2], group_count=1, settings="tombstone_retention_entries = 4\n")
+    other_key = next(iter(scenario.values))
+    scenario.common_values["new"] = ABSENT
+    for _ in range(300):  # The displaced version gets an index above the later purge horizon.
+        scenario.write_key(other_key, 0)
+    scenario.write_key("new", 100)
+    displaced_value = scenario.values["new"]
+    scenario.restore_site("power-loss")
+    scenario.release_groups()
+    scenario.start_late_nodes()
+    restore_command = ("quarantine", "restore", "new", "--json", "--dry-run")
+
+    def is_conflict():
+        scenario.write_key(other_key, 0)
+        return json.loads(deployment.run(*restore_command, check=False).stdout)["versions"][0]["outcome"] == "conflict"
+
+    wait_until(is_conflict, "the purge horizon has passed the fork")
+    deployment.run("quarantine", "restore", "--all", check=False)
+    scenario.assert_values()
+    deployment.run("quarantine", "restore", "--all", "--create", check=False)
+    scenario.values["new"] = displaced_value
+    scenario.assert_values()

@@ -549,7 +549,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
   PayloadRecovery recovery_{context_, groups_, blob_fetcher_, recovery_pacer_};
   PayloadVerifier verifier_{context_, groups_, recovery_pacer_};
   PayloadServer payload_server_{context_, groups_, recovery_pacer_};
-  QuarantineServer quarantine_server_{context_};
+  QuarantineServer quarantine_server_{context_, groups_};
   std::vector<StoredGroup> unmapped_groups_;
   PeerIndex peers_{context_.self.node};
   std::vector<Message> loopback_;

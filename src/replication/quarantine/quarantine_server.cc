@@ -2,10 +2,22 @@
 
 #include <memory>
 
+#include "replication/group.h"
+#include "replication/log/divergence.h"
+
 namespace kaskade {
 namespace {
 
 constexpr size_t kMaxUnsyncedReplyCount = 64;
+
+// Whether each tombstone that `log` has purged also precedes `version` in the history that wrote that version. Two
+// histories agree through an index if both continue in one term from there.
+bool DoPurgedTombstonesPrecede(const GroupLog& log, LogPosition version) {
+  if (log.purge_horizon() == 0) return true;
+  return log.purge_horizon() < version.index &&
+         FindRequestInHistory({.results = log.ListTermEnds()}, {version.term, log.purge_horizon()}) ==
+             RequestPresence::kPresent;
+}
 
 }  // namespace
 
@@ -51,12 +63,15 @@ void QuarantineServer::ListVersions(PeerId sender, const QuarantineRequest& requ
 
 void QuarantineServer::LookUpRecord(PeerId sender, const QuarantineRequest& request) {
   if (context_.map.groups.empty()) return;
-  const std::string& key = request.versions.front().key;
-  const GroupId group = context_.map.GetGroupOfKey(key);
-  context_.store.Prefetch(group, key, [this, sender, group, key, tag = request.tag] {
+  const ObjectReference& version = request.versions.front();
+  const GroupId group = context_.map.GetGroupOfKey(version.key);
+  context_.store.Prefetch(group, version.key, [this, sender, group, version, tag = request.tag] {
     QuarantineReply reply{tag};
-    if (const std::optional<StoredObject> stored = context_.store.Lookup(group, key))
+    const Group* copy = groups_.Find(group);
+    if (const std::optional<StoredObject> stored = context_.store.Lookup(group, version.key))
       reply.versions.push_back({stored->record, group});
+    else if (copy == nullptr || !DoPurgedTombstonesPrecede(copy->replica().log, version.position))
+      reply.code = StatusCode::kOutcomeUnknown;
     context_.network.Send(sender, std::move(reply));
   });
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "replication/group_table.h"
 #include "replication/node_context.h"
 
 namespace kaskade {
@@ -9,7 +10,7 @@ namespace kaskade {
 // Answers the requests of `kaskade quarantine`.
 class QuarantineServer {
  public:
-  explicit QuarantineServer(NodeContext& context) : context_(context) {}
+  QuarantineServer(NodeContext& context, const GroupTable& groups) : context_(context), groups_(groups) {}
 
   void HandleRequest(PeerId sender, QuarantineRequest request);
   // Answers the discards that have become durable.
@@ -27,6 +28,7 @@ class QuarantineServer {
   void ReadPayload(PeerId sender, const QuarantineRequest& request, QuarantineArea& area);
 
   NodeContext& context_;
+  const GroupTable& groups_;
   std::deque<UnsyncedReply> unsynced_replies_;
 };
 
