@@ -39,6 +39,24 @@ def test_cluster_keeps_its_data_and_layout_across_stop(start_cluster):
     assert cluster.get_pid("node-0") == pid
 
 
+@pytest.mark.parametrize("restarts_all", [False, True])
+@pytest.mark.parametrize("wiped_members", [(1,), (0, 2), (0, 1, 2)])
+def test_restart_starts_etcd_members_whose_data_was_deleted(start_cluster, wiped_members, restarts_all):
+    cluster = start_cluster(nodes=3)
+    targets = ["all"] if restarts_all else [f"monitor:{index}" for index in wiped_members]
+    for target in targets:
+        cluster.apply_fault("kill", target)
+    for index in wiped_members:
+        shutil.rmtree(cluster.directory / f"etcd-{index}/data")
+    for target in targets:
+        cluster.apply_fault("restart", target)
+    cluster.run("maintenance", "on", "--timeout-s=50")
+    cluster.apply_fault("kill", "monitor:0")  # Each commit now needs both other members.
+    cluster.run("maintenance", "off", "--timeout-s=50")
+    cluster.apply_fault("restart", "monitor:0")
+    assert all(cluster.is_running(f"etcd-{index}") for index in range(3))
+
+
 def test_s3_environment_has_the_first_key_of_an_edited_key_file(start_cluster):
     cluster = start_cluster(nodes=3, s3=True)
     expected = cluster.read_s3_environment()

@@ -25,24 +25,22 @@ constexpr auto kFirstPorts = std::to_array<uint16_t>({19010, 19000, 20000, 19030
 constexpr uint16_t kFirstEtcdPeerPort = 19020;
 
 std::vector<std::string> BuildEtcdArguments(const ClusterLayout& layout, Component member) {
-  const auto get_peer_url = [&](uint32_t index) {
-    return fmt::format("http://{}:{}", layout.host, kFirstEtcdPeerPort + index);
-  };
   std::vector<std::string> members;
   for (uint32_t index = 0; index < kLocalMonitorCount; ++index) {
-    members.push_back(Component{member.kind, index}.GetName() + "=" + get_peer_url(index));
+    members.push_back(Component{member.kind, index}.GetName() + "=" + layout.GetEtcdPeerUrl(index));
   }
   return {"etcd",
           "--name=" + member.GetName(),
           "--data-dir=" + layout.GetDataDirectory(member).string(),
           "--listen-client-urls=http://" + layout.GetAddress(member),
           "--advertise-client-urls=http://" + layout.GetAddress(member),
-          "--listen-peer-urls=" + get_peer_url(member.index),
-          "--initial-advertise-peer-urls=" + get_peer_url(member.index),
+          "--listen-peer-urls=" + layout.GetEtcdPeerUrl(member.index),
+          "--initial-advertise-peer-urls=" + layout.GetEtcdPeerUrl(member.index),
           fmt::format("--initial-cluster={}", fmt::join(members, ",")),
           "--heartbeat-interval=20",
           "--election-timeout=200",
           "--pre-vote",
+          "--strict-reconfig-check=false",  // It delays the replacement of a member by 5 s.
           "--auto-compaction-mode=revision",
           "--auto-compaction-retention=1000",
           "--logger=zap",
@@ -83,6 +81,10 @@ std::vector<Component> ClusterLayout::ListComponents() const {
     for (uint32_t index = 0; index < count; ++index) components.push_back({kind, index});
   }
   return components;
+}
+
+std::string ClusterLayout::GetEtcdPeerUrl(uint32_t index) const {
+  return fmt::format("http://{}:{}", host, kFirstEtcdPeerPort + index);
 }
 
 std::string ClusterLayout::GetAddress(Component component) const {

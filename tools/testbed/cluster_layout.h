@@ -44,6 +44,7 @@ struct ClusterLayout {
   std::vector<Component> ListComponents() const;
   uint32_t GetRack(Component node) const { return node.index % rack_count; }
   std::string GetAddress(Component component) const;
+  std::string GetEtcdPeerUrl(uint32_t index) const;
   std::vector<std::string> BuildArguments(Component component) const;
   std::optional<Process> FindProcess(Component component) const { return Process::Find(GetDirectory(component)); }
 

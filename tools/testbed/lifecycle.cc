@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <thread>
@@ -13,16 +14,19 @@
 #include "store/files/fault_injection.h"
 #include "testbed/core_partition.h"
 #include "testbed/directory_ownership.h"
+#include "testbed/etcd_member.h"
 
 namespace kaskade {
 namespace {
 
 namespace fs = std::filesystem;
 
-Result<Process> SpawnComponent(const ClusterLayout& layout, Component component) {
+Result<Process> SpawnComponent(const ClusterLayout& layout, Component component, bool is_wiped_etcd) {
   KASKADE_RETURN_IF_ERROR(GenerateKeyFile(layout.directory / "gateway.key"));  // Release 0.2.0 created none.
   const ScopedCoreAffinity affinity = ScopedCoreAffinity::CreateForComponent(layout, component);
-  return Process::Spawn(layout.BuildArguments(component), layout.GetDirectory(component));
+  std::vector<std::string> arguments = layout.BuildArguments(component);
+  if (is_wiped_etcd && PrepareEtcdRejoin(layout, component)) arguments.emplace_back("--initial-cluster-state=existing");
+  return Process::Spawn(arguments, layout.GetDirectory(component));
 }
 
 Status CheckReadiness(const ClusterLayout& layout, Component component) {
@@ -81,16 +85,22 @@ Status ClearFaultSwitches(const ClusterLayout& layout, Component component) {
 }
 
 Status StartComponents(const ClusterLayout& layout, std::span<const Component> components,
-                       std::vector<StartedProcess>& started) {
+                       std::vector<StartedProcess>& started, bool detects_wiped_etcd) {
   KASKADE_RETURN_IF_ERROR(FinishPowerLoss(layout, components));
-  for (const Component component : components) {
+  // These need the other members, so they start last.
+  const std::vector<Component> wiped_members =
+      detects_wiped_etcd ? FindWipedEtcdMembers(layout, components) : std::vector<Component>();
+  const auto is_wiped = [&](Component component) { return std::ranges::count(wiped_members, component) != 0; };
+  std::vector<Component> ordered(components.begin(), components.end());
+  std::ranges::stable_partition(ordered, std::not_fn(is_wiped));
+  for (const Component component : ordered) {
     KASKADE_RETURN_IF_ERROR(CreateComponentDirectory(layout, component));
     KASKADE_RETURN_IF_ERROR(ClearFaultSwitches(layout, component));
     if (const std::optional<Process> running = layout.FindProcess(component)) {
       running->SendSignal(SIGCONT);
       continue;
     }
-    Result<Process> process = SpawnComponent(layout, component);
+    Result<Process> process = SpawnComponent(layout, component, is_wiped(component));
     if (!process.ok()) return process.status();
     // A node runs for about 50 us at a time, so preempting it only adds task switches (journal/wake-ups.md).
     if (component.kind == Component::Kind::kNode && IsMachineOversubscribed(layout)) process->DisablePreemption();

@@ -28,7 +28,7 @@ Status FinishPowerLoss(const ClusterLayout& layout, std::span<const Component> c
 // Clears the fault switches of `components`, resumes those that are paused, and starts those that are dead. Appends the
 // latter to `started`, also on failure.
 Status StartComponents(const ClusterLayout& layout, std::span<const Component> components,
-                       std::vector<StartedProcess>& started);
+                       std::vector<StartedProcess>& started, bool detects_wiped_etcd = true);
 
 Status ClearFaultSwitches(const ClusterLayout& layout, Component component);
 

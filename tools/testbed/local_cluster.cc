@@ -15,6 +15,7 @@
 #include "gateway/auth/credentials.h"
 #include "net/socket.h"
 #include "testbed/directory_ownership.h"
+#include "testbed/etcd_member.h"
 #include "testbed/fault_injector.h"
 #include "testbed/lifecycle.h"
 
@@ -179,8 +180,10 @@ Status CheckServing(const ClusterLayout& layout, AdminClient& admin) {
 // 1 to 2 s for each other's timeouts, so each starts once the previous one has finished its queries and created its
 // log.
 Status StartEtcdMembers(const ClusterLayout& layout, std::vector<StartedProcess>& started) {
-  for (const Component member : ListComponents(layout, kEtcd)) {
-    KASKADE_RETURN_IF_ERROR(StartComponents(layout, {&member, 1}, started));
+  const std::vector<Component> members = ListComponents(layout, kEtcd);
+  if (!FindWipedEtcdMembers(layout, members).empty()) return StartComponents(layout, members, started);
+  for (const Component member : members) {
+    KASKADE_RETURN_IF_ERROR(StartComponents(layout, {&member, 1}, started, /*detects_wiped_etcd=*/false));
     KASKADE_RETURN_IF_ERROR(WaitWhileRunning(layout, started, kStartTimeout, [&] {
       if (fs::exists(layout.GetDataDirectory(member) / "member/wal")) return Status();
       return MakeError(StatusCode::kUnavailable, "{} has not created its log", member.GetName());

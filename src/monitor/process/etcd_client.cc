@@ -65,7 +65,7 @@ Result<nlohmann::json> EtcdClient::Call(const std::string& method, const nlohman
     if (attempt > 0 && endpoint == first_endpoint) std::this_thread::sleep_for(kRetryDelay);
     if (attempt >= kShortAttemptCount) timeout *= 2;
     const TimePoint start_time = ReadSystemClock().now;
-    Result<nlohmann::json> response = Post(endpoints[endpoint] + "/v3/kv/" + method, body, access, timeout);
+    Result<nlohmann::json> response = Post(endpoints[endpoint] + "/v3/" + method, body, access, timeout);
     if (response.ok()) {
       typical_latency_ += (ReadSystemClock().now - start_time - typical_latency_) / 8;
       if (attempt > 0) cluster_.preferred_endpoint = endpoint;

@@ -31,7 +31,7 @@ class EtcdClient {
   // `cluster` must outlive the client. Calls fail once `stop_token` is set.
   EtcdClient(EtcdCluster& cluster, std::stop_token stop_token);
 
-  // Posts `request` to /v3/kv/`method`. A member that is slow or fails gets a short timeout and the request goes to the
+  // Posts `request` to /v3/`method`. A member that is slow or fails gets a short timeout and the request goes to the
   // next, so it may run several times. Fails with kUnavailable after some seconds, or at once with kNoSpace.
   Result<nlohmann::json> Call(const std::string& method, const nlohmann::json& request, Access access);
 

@@ -104,7 +104,7 @@ Result<json> EtcdLog::PutValues(const KeyValues& key_values, const json& transac
   json request = transaction;
   request["success"] = operations;
   for (const json& operation : transaction.value("success", json::array())) request["success"].push_back(operation);
-  const Result<json> response = client_.Call("txn", request, kWrite);
+  const Result<json> response = client_.Call("kv/txn", request, kWrite);
   if (!response.ok() || !response->value("succeeded", false)) return response;
   Result<json> latest = response;
   for (size_t repair_count = 0; latest.ok() && latest->value("succeeded", false); ++repair_count) {
@@ -115,7 +115,7 @@ Result<json> EtcdLog::PutValues(const KeyValues& key_values, const json& transac
     if (repair_count == kMaxRepairCount) break;
     spdlog::warn("{} was damaged on its way to etcd or back, and is written again", key_values.back().first);
     const json is_unchanged = CompareUnchanged(key_values[0].first, GetRangeResponse(*latest, key_values.size()));
-    latest = client_.Call("txn", {{"compare", json::array({is_unchanged})}, {"success", operations}}, kWrite);
+    latest = client_.Call("kv/txn", {{"compare", json::array({is_unchanged})}, {"success", operations}}, kWrite);
   }
   return MakeError(StatusCode::kUnavailable, "etcd may hold a damaged value of {}", key_values.back().first);
 }
@@ -167,7 +167,7 @@ Result<EpochRange> EtcdLog::Read(Epoch known_epoch) {
   const json request = {{"compare", json::array({CompareEpoch(prefix_ + "snapshot_epoch", "GREATER", known_epoch)})},
                         {"success", json::array({get_head, get_page, MakeGet(MakeKey(prefix_ + "snapshot"))})},
                         {"failure", json::array({get_head, get_page})}};
-  const Result<json> response = client_.Call("txn", request, kRead);
+  const Result<json> response = client_.Call("kv/txn", request, kRead);
   KASKADE_RETURN_IF_ERROR(response.status());
   // All later requests read at this revision, so that a compaction in between changes nothing.
   const std::string revision = response->at("header").at("revision");
@@ -196,11 +196,11 @@ Result<EpochRange> EtcdLog::Read(Epoch known_epoch) {
     if (key_values.empty()) return MakeError(StatusCode::kUnavailable, "etcd has returned an empty page of epochs");
     json next_page = make_page(DecodeField(key_values.back(), "key") + '\0');
     next_page["revision"] = revision;
-    page = client_.Call("range", next_page, kRead);
+    page = client_.Call("kv/range", next_page, kRead);
   }
 }
 
-Status EtcdLog::WriteProbe() { return client_.Call("put", MakeKeyValue(prefix_ + "probe", ""), kWrite).status(); }
+Status EtcdLog::WriteProbe() { return client_.Call("kv/put", MakeKeyValue(prefix_ + "probe", ""), kWrite).status(); }
 
 Status EtcdLog::Compact(const StoredEpoch& snapshot) {
   const Result<std::string> value = PackValue(snapshot);
@@ -222,7 +222,7 @@ Result<std::vector<std::string>> EtcdLog::ExchangeSequences(uint32_t monitor_ind
   json is_unchanged = MakeKey(key);
   is_unchanged.update({{"target", "MOD"}, {"result", "LESS"}, {"mod_revision", exchange_revision_ + 1}});
   const Result<json> response =
-      value.empty() ? client_.Call("txn", {{"success", get_all}}, kRead)
+      value.empty() ? client_.Call("kv/txn", {{"success", get_all}}, kRead)
                     : PutValues({{key, value}},
                                 {{"compare", json::array({is_unchanged})}, {"success", get_all}, {"failure", get_all}});
   KASKADE_RETURN_IF_ERROR(response.status());
@@ -245,7 +245,7 @@ void EtcdLog::DiscardOldRevisions(const std::string& revision) {
   next_discard_time_ = now + kRevisionRetention;
   const std::string old_revision = std::exchange(noted_revision_, revision);
   // It fails if another monitor has discarded more.
-  if (!old_revision.empty()) std::ignore = client_.Call("compaction", {{"revision", old_revision}}, kWrite);
+  if (!old_revision.empty()) std::ignore = client_.Call("kv/compaction", {{"revision", old_revision}}, kWrite);
 }
 
 Result<std::string> EtcdLog::PackValue(const StoredEpoch& record) {
@@ -270,7 +270,7 @@ Result<StoredEpoch> EtcdLog::UnpackValue(const json& key_value, const std::strin
   for (uint32_t index = 0; index < packed->chunk_count; ++index) {
     json request = MakeKey(packed->chunk_prefix + std::to_string(index));
     request["revision"] = revision;
-    const Result<json> response = client_.Call("range", request, kRead);
+    const Result<json> response = client_.Call("kv/range", request, kRead);
     KASKADE_RETURN_IF_ERROR(response.status());
     if (GetKeyValues(*response).empty()) break;
     record.value += GetFirstValue(*response);
