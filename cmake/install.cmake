@@ -4,7 +4,7 @@ include(CMakePackageConfigHelpers)
 
 target_include_directories(kaskade_shared INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 set_target_properties(kaskade_shared PROPERTIES EXPORT_NAME kaskade)
-install(TARGETS kaskade kaskade-node kaskade-gateway)
+install(TARGETS kaskade kaskade-node kaskade-gateway kaskade-index)
 install(TARGETS kaskade_shared EXPORT kaskade)
 install(DIRECTORY include/kaskade TYPE INCLUDE)
 

@@ -1,4 +1,4 @@
-# Prometheus alert rules for one cluster. Scrape every monitor, node and gateway in a job named "kaskade".
+# Prometheus alert rules for one cluster. Scrape every monitor, node, index server and gateway in a job named "kaskade".
 groups:
   - name: kaskade
     rules:
@@ -87,6 +87,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "etcd takes {{ $value | humanizeDuration }} for a commit, which every change of the map waits for."
+      - alert: KaskadeIndexServerBehind
+        expr: kaskade_index_omitted_groups > 0 or kaskade_index_groups == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Index server {{ $labels.instance }} is not current, so its slice has no spare server. Run kaskade status."
+      - alert: KaskadeIndexServerOverloaded
+        expr: rate(kaskade_index_refusals_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Index server {{ $labels.instance }} refuses {{ $value }} listings a second."
       - alert: KaskadeGatewayErrors
         expr: sum(rate(kaskade_s3_requests_total{status=~"499|500|503"}[5m])) / sum(rate(kaskade_s3_requests_total[5m])) > 0.01
         for: 5m

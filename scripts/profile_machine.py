@@ -115,7 +115,8 @@ def main() -> None:
     record = commands.add_parser("record", help="print this machine's samples")
     record.add_argument("--duration-s", type=float, required=True)
     record.add_argument("--interval-s", type=float, default=0.5)
-    record.add_argument("--programs", nargs="*", default=["kaskade", "kaskade-node", "kaskade-gateway", "etcd"])
+    programs = ["kaskade", "kaskade-node", "kaskade-index", "kaskade-gateway", "etcd"]
+    record.add_argument("--programs", nargs="*", default=programs)
     record.add_argument("--metrics-addresses", nargs="*", default=[], metavar="HOST:PORT")
     record.add_argument("--metrics", nargs="*", default=[], metavar="NAME")
     record.set_defaults(run=record_samples)

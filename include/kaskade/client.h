@@ -57,6 +57,8 @@ struct ListOptions {
   uint32_t limit = 1000;    // 1 to 10,000.
   // Lists only the group that has the keys of this hash (GetKeyHash), with one request. It has other hashes too.
   std::optional<uint64_t> hash;
+  // Asks every group even if the cluster has index servers. The page is the same, at a far higher cost to the nodes.
+  bool bypasses_index = false;
 };
 
 struct ListPage {

@@ -122,6 +122,14 @@ class AdminClientImpl final : public AdminClient, private Actor {
     });
   }
 
+  std::map<uint32_t, IndexStatusReply> CallIndexServers(const std::map<uint32_t, IndexStatusRequest>& requests,
+                                                        Duration timeout) override {
+    const auto add_tag = [](uint64_t tag, const IndexStatusRequest& request) {
+      return IndexStatusRequest{tag, request.first_bucket};
+    };
+    return CallNodes<IndexStatusReply>(requests, timeout, add_tag, Role::kIndex);
+  }
+
   std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& nodes) override {
     const TimePoint deadline = ReadSystemClock().now + kProbeTimeout;
     std::map<NodeId, std::vector<GroupId>> requests;
@@ -271,17 +279,25 @@ class AdminClientImpl final : public AdminClient, private Actor {
   // Repeats the message that `make_message` returns for a tag and a node's element of `requests`, until it answers.
   template <typename Reply, typename Request, typename MakeMessage>
   std::map<NodeId, Reply> CallNodes(const std::map<NodeId, Request>& requests, Duration timeout,
-                                    MakeMessage make_message) {
+                                    MakeMessage make_message, Role role = Role::kNode) {
     const TimePoint deadline = ReadSystemClock().now + timeout;
     std::unique_lock lock(mutex_);
     const uint64_t tag = ++last_tag_;
     auto& calls = std::get<NodeCalls<Reply>>(node_calls_);
     std::map<NodeId, Reply>& replies = calls[tag];
+    const auto has_ended = [&](const auto& entry) {
+      const auto connection = connections_.find({role, entry.first});
+      return replies.contains(entry.first) || (connection != connections_.end() && !connection->second.ok());
+    };
+    const auto is_done = [&] {
+      return role == Role::kIndex ? std::ranges::all_of(requests, has_ended) : replies.size() == requests.size();
+    };
+    std::erase_if(connections_, [](const auto& entry) { return entry.first.role == Role::kIndex; });
     do {
       for (const auto& [node, request] : requests) {
-        if (!replies.contains(node)) PostMessage(MakeNodePeer(node), make_message(tag, request));
+        if (!replies.contains(node)) PostMessage({role, node}, make_message(tag, request));
       }
-    } while (!WaitForResend(lock, deadline, [&] { return replies.size() == requests.size(); }));
+    } while (!WaitForResend(lock, deadline, is_done));
     return std::move(calls.extract(tag).mapped());
   }
 
@@ -345,6 +361,8 @@ class AdminClientImpl final : public AdminClient, private Actor {
       RecordNodeReply(sender, std::move(*inspection));
     } else if (auto* quarantine = std::get_if<QuarantineReply>(&message)) {
       RecordNodeReply(sender, std::move(*quarantine));
+    } else if (auto* index_status = std::get_if<IndexStatusReply>(&message)) {
+      RecordNodeReply(sender, std::move(*index_status));
     } else if (auto* outdated = std::get_if<OutdatedClientReply>(&message)) {
       const auto call = outdated_client_replies_.find(outdated->tag);
       if (call != outdated_client_replies_.end()) call->second[sender] = std::move(outdated->clients);
@@ -395,7 +413,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   std::map<PeerId, Status> connections_;  // Ok after a message from the peer, or the cause of a later disconnect.
   uint64_t last_tag_ = 0;
   std::map<uint64_t, std::optional<Result<nlohmann::json>>> admin_replies_;
-  std::tuple<NodeCalls<InspectReply>, NodeCalls<QuarantineReply>> node_calls_;
+  std::tuple<NodeCalls<InspectReply>, NodeCalls<QuarantineReply>, NodeCalls<IndexStatusReply>> node_calls_;
   std::map<uint64_t, std::map<PeerId, std::vector<OutdatedClient>>> outdated_client_replies_;
 
   std::jthread thread_;

@@ -50,6 +50,10 @@ class AdminClient {
   virtual std::map<NodeId, QuarantineReply> CallQuarantines(const std::map<NodeId, QuarantineRequest>& requests,
                                                             Duration timeout) = 0;
 
+  // The same for index servers. It does not wait for those to which a connection fails.
+  virtual std::map<uint32_t, IndexStatusReply> CallIndexServers(const std::map<uint32_t, IndexStatusRequest>& requests,
+                                                                Duration timeout) = 0;
+
   // Returns one of `nodes` whose process answers, even if it is still starting. Otherwise it waits until the connection
   // to each has failed, for at most 6 s.
   virtual std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& nodes) = 0;

@@ -37,6 +37,10 @@ class ScriptedAdminClient final : public AdminClient {
                                                     Duration /*timeout*/) override {
     return {};
   }
+  std::map<uint32_t, IndexStatusReply> CallIndexServers(const std::map<uint32_t, IndexStatusRequest>& /*requests*/,
+                                                        Duration /*timeout*/) override {
+    return {};
+  }
   std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& /*nodes*/) override { return std::nullopt; }
   Status GetConnectionStatus(PeerId /*peer*/) override { return {}; }
 

@@ -6,7 +6,7 @@ target_compile_definitions(kaskade_command_line PRIVATE KASKADE_VERSION="${PROJE
 target_link_libraries(kaskade_command_line PUBLIC CLI11::CLI11 kaskade_base)
 
 add_executable(kaskade ${sources})
-add_dependencies(kaskade kaskade-node kaskade-gateway)
+add_dependencies(kaskade kaskade-node kaskade-gateway kaskade-index)
 # Relocations would be a fifth of a short command's run time.
 target_link_options(kaskade PRIVATE -no-pie)
 target_link_libraries(kaskade PRIVATE

@@ -25,7 +25,7 @@ Status RunAction(const CommandLine& command_line, AdminOptions& options,
   KASKADE_RETURN_IF_ERROR(client.status());
   const auto timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.timeout_s));
   try {
-    const AdminSession session{**client, timeout, options.prints_json};
+    const AdminSession session{**client, *config, timeout, options.prints_json};
     Status status = action(session);
     options.prints_json &= !session.has_printed_result;  // The output is one JSON document.
     return status;

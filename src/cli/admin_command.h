@@ -15,6 +15,7 @@ namespace kaskade {
 // One run of a command that needs the admin key.
 struct AdminSession {
   AdminClient& client;
+  const Config& config;
   Duration timeout;
   bool prints_json = false;
   mutable bool has_printed_result = false;

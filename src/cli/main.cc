@@ -1,5 +1,6 @@
 #include "cli/admin_command.h"
 #include "cli/command.h"
+#include "cli/index_commands.h"
 #include "cli/object_commands.h"
 
 int main(int argc, char** argv) {
@@ -7,6 +8,7 @@ int main(int argc, char** argv) {
   kaskade::AddObjectCommands(command_line);
   kaskade::AddChangesCommand(command_line);
   kaskade::AddStatusCommands(command_line);
+  kaskade::AddUsageCommand(command_line);
   kaskade::AddMembershipCommands(command_line);
   kaskade::AddRecoveryCommands(command_line);
   kaskade::AddTrustCommand(command_line);

@@ -20,6 +20,7 @@ void AddProgramCommands(CommandLine& command_line, char** argv) {
     command.prefix_command()->fallthrough(false)->set_help_flag();
   };
   add_command("node", "Run a storage node until SIGTERM", "kaskade-node");
+  add_command("index", "Run an index server, which answers listings", "kaskade-index");
   add_command("gateway", "Serve the S3 API", "kaskade-gateway");
   add_command("gateway-key", "Add an S3 key and print it", "kaskade-gateway");
 }

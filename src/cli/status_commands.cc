@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
+#include "cli/index_commands.h"
 #include "cli/s3_location.h"
 #include "client/object_codec.h"
 #include "wire/admin_json.h"
@@ -162,7 +163,7 @@ Result<json> FetchConfirmedReply(const AdminSession& session, json request,
 }
 
 Status ShowStatus(const AdminSession& session) {
-  const Result<json> status = FetchConfirmedReply(session, {{"command", "status"}}, [](const json& reply) {
+  Result<json> status = FetchConfirmedReply(session, {{"command", "status"}}, [](const json& reply) {
     return !reply.at("first_unavailable_groups").empty() || reply.get<ClusterHealth>().IsClean();
   });
   KASKADE_RETURN_IF_ERROR(status.status());
@@ -179,14 +180,16 @@ Status ShowStatus(const AdminSession& session) {
   if (health.IsServing() && status->value("full_group_count", 0) > 0) summary = "FULL, REFUSING PUTS";
   if (health.IsServing() && status->value("incomplete_group_count", 0) > 0) summary = "OBJECTS MAY BE UNREADABLE";
   if (!health.is_map_store_ok) summary = "THE MAP CANNOT CHANGE, and this report may be outdated";
+  const Result<std::string> index_text = AddIndexStatus(session, *status);
+  KASKADE_RETURN_IF_ERROR(index_text.status());
   session.PrintResult(
       *status,
       fmt::format("health     {}{}, at epoch {}\nmonitors   {}\nnodes      {} of {} up{}\ngroups     {}\n"
-                  "recovery   {}\nspace      {:.1f} GiB used, {:.1f} GiB available\nversion    {}{}",
+                  "recovery   {}\nspace      {:.1f} GiB used, {:.1f} GiB available\nversion    {}{}{}",
                   summary, status->at("maintenance") ? ", in maintenance" : "", health.epoch, FormatMonitors(*status),
                   health.up_node_count, health.node_count, FormatNodeConditions(status->at("nodes")),
                   FormatGroups(*status, health), FormatRecovery(*status, health), used_bytes / kGibibyte,
-                  available_bytes / kGibibyte, FormatClusterVersion(*status), FormatQuarantine(*status)));
+                  available_bytes / kGibibyte, FormatClusterVersion(*status), *index_text, FormatQuarantine(*status)));
   return {};
 }
 

@@ -245,8 +245,7 @@ void ClientContext::PrefetchMessages(std::span<const ReceivedMessage> messages) 
 }
 
 template <typename Reply>
-void ClientContext::DispatchReply(NodeId sender, Reply&& reply) {
-  map_cache.LearnEpoch(sender, reply.header.map_epoch);
+void ClientContext::DispatchReply(Reply&& reply) {
   ClientOperation* operation = FindOperation(reply.header.tag);
   if (operation == nullptr || cancelled_) return;
   if constexpr (std::is_same_v<std::decay_t<Reply>, WriteReply>) {
@@ -263,6 +262,11 @@ void ClientContext::DispatchReply(NodeId sender, Reply&& reply) {
 
 void ClientContext::HandleMessage(PeerId sender, Message&& message) {
   if (auto* update = std::get_if<MapUpdate>(&message)) map_cache.HandleUpdate(sender, std::move(*update));
+  if (auto* page = std::get_if<IndexListReply>(&message)) {
+    index_router.RecordReply(sender.id);
+    DispatchReply(std::move(*page));
+    return DestroyStoppedOperations();
+  }
   if (sender.role != Role::kNode) return;
   const auto node = static_cast<NodeId>(sender.id);
   node_message_time_ = clock.now;
@@ -271,7 +275,8 @@ void ClientContext::HandleMessage(PeerId sender, Message&& message) {
   std::visit(
       [&]<typename Reply>(Reply& reply) {
         if constexpr (requires(ClientOperation& operation) { operation.HandleReply(std::move(reply)); }) {
-          DispatchReply(node, std::move(reply));
+          map_cache.LearnEpoch(node, reply.header.map_epoch);
+          DispatchReply(std::move(reply));
         }
       },
       message);
@@ -281,6 +286,11 @@ void ClientContext::HandleMessage(PeerId sender, Message&& message) {
 void ClientContext::HandleDisconnect(PeerId peer, const Status& cause) {
   connection_failures_.RecordFailure(peer, cause, clock.now);
   map_cache.HandleDisconnect(peer, cause);
+  if (peer.role == Role::kIndex) {
+    VisitOperations([&](ClientOperation& operation) {
+      if (operation.HandleIndexDisconnect(peer.id)) AdvanceOperation(operation);
+    });
+  }
   if (peer.role != Role::kNode) return;
   const auto node = static_cast<NodeId>(peer.id);
   if (cause.code() == StatusCode::kPermissionDenied) node_denial_time_ = clock.now;
@@ -309,6 +319,7 @@ TimePoint ClientContext::Poll() {
     wheel->FireTimers(clock.now, [this](Timer& timer) { ExpireOrAdvance(static_cast<ClientOperation&>(timer)); });
   }
   RunDeferredTasks();
+  indexed_listings.AdmitNext();
   list_scheduler.AdmitTickets();
   AdmitOperations();
   health.UpdateLoad(admission_.IsCongested() || admission_.HasBacklog());
@@ -317,7 +328,7 @@ TimePoint ClientContext::Poll() {
   const TimePoint next_time =
       std::min({map_cache.Poll(), list_scheduler.GetNextTime(), timers_.GetNextTime(), queue_timers_.GetNextTime(),
                 admission_.GetNextTime(), buffer_pool->TrimMemory(clock.now)});
-  return deferred_tasks_.empty() ? next_time : clock.now;
+  return deferred_tasks_.empty() && !indexed_listings.CanAdmit() ? next_time : clock.now;
 }
 
 void ClientContext::CancelAll() {

@@ -14,6 +14,7 @@
 #include "client/routing/adaptive_delay.h"
 #include "client/routing/group_clocks.h"
 #include "client/routing/hot_group_tracker.h"
+#include "client/routing/index_router.h"
 #include "client/routing/map_cache.h"
 #include "client/routing/node_health.h"
 #include "client/timer_wheel.h"
@@ -82,6 +83,8 @@ class ClientContext {
   AdaptiveDelay write_hedge_delay;
   AdaptiveDelay chunk_delay{options.chunk_delay};
   ListScheduler list_scheduler{clock, network, options, map};
+  ListingQueue indexed_listings{clock, options.max_running_indexed_listings, options.client.timeout};
+  IndexRouter index_router{clock, options.index_server_count};
   AutoUnlinkList<TransferTicket> buffer_queue;  // Of the gets that wait for memory. Each Poll advances the first.
   const std::shared_ptr<ObjectBufferPool> buffer_pool = memory->CreateBufferPool();
   TransferResendBudget transfer_resend_budget{options};
@@ -102,7 +105,7 @@ class ClientContext {
   // Returns the running operation in the slot of `tag`, or null.
   ClientOperation* FindOperation(uint64_t tag) const;
   template <typename Reply>
-  void DispatchReply(NodeId sender, Reply&& reply);
+  void DispatchReply(Reply&& reply);
   void ExpireOrAdvance(ClientOperation& operation);
   void AdvanceWatchers();
   TimePoint GetExpiryTime(const ClientOperation& operation) const;

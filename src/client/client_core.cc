@@ -10,7 +10,7 @@
 #include "client/feed/feed_page_operation.h"
 #include "client/object_codec.h"
 #include "client/operations/download_collector.h"
-#include "client/operations/list_operation.h"
+#include "client/operations/indexed_list_operation.h"
 #include "client/operations/put_request.h"
 #include "client/operations/read_operation.h"
 #include "client/operations/restart_limit.h"
@@ -103,8 +103,13 @@ class ClientCoreImpl final : public ClientCore {
           MakeError(StatusCode::kInvalidArgument, "prefix, start_after or delimiter exceeds {} bytes", kMaxKeySize);
     }
     if (!status.ok()) return context_->DeferCallback(std::move(done), status);
-    context_->StartOperation(
-        std::make_shared<ListOperation>(*context_, std::move(options), std::move(delimiter), std::move(done)));
+    if (context_->options.index_server_count != 0 && !options.hash && !options.bypasses_index) {
+      return context_->StartOperation(
+          std::make_shared<IndexedListOperation>(*context_, std::move(options), std::move(delimiter), std::move(done)));
+    }
+    context_->StartOperation(std::make_shared<ListOperation>(*context_, context_->ComputeDeadline(), std::move(options),
+                                                             std::move(delimiter), std::vector<GroupId>(),
+                                                             std::move(done)));
   }
 
   void Locate(std::string key, Callback<Result<KeyLocation>> done) override {

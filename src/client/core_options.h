@@ -19,6 +19,7 @@ struct AdaptiveDelayOptions {
 struct ClientCoreOptions {
   ClientOptions client;
   uint32_t monitor_count = 3;
+  uint32_t index_server_count = 0;
 
   Duration timer_resolution = 500us;  // Timers fire at most this late.
   AdaptiveDelayOptions read_hedge_delay = {.initial = 10ms, .min = 3ms, .max = 1s};
@@ -75,6 +76,15 @@ struct ClientCoreOptions {
   // See ListScheduler.
   uint32_t max_running_listings = 32;
   uint32_t list_window_groups = 1024;
+
+  // See IndexedListOperation and SliceRequest.
+  uint32_t max_running_indexed_listings = 128;
+  uint32_t list_share_margin = 4;
+  Duration index_hedge_delay = 200ms;
+  // A server that answers no listing for this time is not waited for. Above IndexOptions::omission_delay.
+  Duration index_silence_timeout = 1500ms;
+  uint32_t max_omitted_groups = 4;           // With more, another server of the slice is asked first.
+  Duration listing_outage_timeout = 4500ms;  // Rule I5.
 };
 
 }  // namespace kaskade

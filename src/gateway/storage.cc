@@ -1,6 +1,7 @@
 #include "gateway/storage.h"
 
 #include "base/instrumentation.h"
+#include "client/listing_overload.h"
 #include "gateway/runtime/completion.h"
 #include "gateway/s3_error.h"
 
@@ -11,6 +12,7 @@ constexpr int kMaxBackoffAttempts = 256;
 constexpr Duration kMaxBackoff = 400ms;
 
 [[noreturn]] void ThrowError(const Status& status) {
+  if (IsListingOverload(status)) throw S3Error(kSlowDown, "{}", status.message());
   switch (status.code()) {
     case StatusCode::kOutcomeUnknown:
       throw S3Error(kInternalError, "The write may or may not have been applied: {}", status.message());

@@ -7,7 +7,7 @@ import hashlib
 import threading
 from typing import Callable, Iterable, Optional
 
-from cluster.c_api import ALWAYS, CPair, CPutOptions, load_library
+from cluster.c_api import ALWAYS, CListPage, CPair, CPutOptions, load_library, read_key
 from cluster.harness import Cluster
 
 
@@ -67,6 +67,15 @@ class BulkClient:
 
     def delete_object(self, key: bytes) -> int:
         return int(self.library.kaskade_delete(self.handle, key, ctypes.c_size_t(len(key))))
+
+    def list_keys(self, limit: int = 1000) -> list[bytes]:
+        """Returns the keys of the first page instead of the result code. Raises OSError if the listing fails."""
+        page, empty = ctypes.POINTER(CListPage)(), (b"", ctypes.c_size_t(0))
+        if self.library.kaskade_list(self.handle, *empty, *empty, limit, ctypes.byref(page)) != 0:
+            raise OSError(self.library.kaskade_last_error().decode())
+        keys = [read_key(page.contents.objects[index]) for index in range(page.contents.object_count)]
+        self.library.kaskade_free(page)
+        return keys
 
     def get_object(self, key: bytes) -> Optional[bytes]:
         """Returns the value instead of the result code, or None if the get fails."""

@@ -18,7 +18,8 @@ from s3.endpoint import Endpoint
 
 MONITOR_PORTS, NODE_PORT, GATEWAY_PORT, S3_PORT = (10000, 10001, 10002), 10003, 10004, 10005
 PROMETHEUS_PORT = 10006
-METRICS_PORTS = (*MONITOR_PORTS, NODE_PORT, GATEWAY_PORT)
+INDEX_PORT = 10007
+METRICS_PORTS = (*MONITOR_PORTS, NODE_PORT, GATEWAY_PORT, INDEX_PORT)
 
 
 def fetch_text(cluster, port, path="/metrics"):
@@ -46,8 +47,9 @@ def kill_process(pid):
 
 @pytest.fixture
 def unit_cluster(package_prefix, start_cluster):
-    """A cluster whose monitors, gateway and node 0 run with the ExecStart lines of the packaged units."""
-    cluster = start_cluster(nodes=3)
+    """A cluster whose monitors, gateway, index server and node 0 run with the ExecStart lines of the units."""
+    cluster = start_cluster(nodes=3, index_servers=1)
+    cluster.apply_fault("stop", "index:0")
     host, state_directory = cluster.get_host(), cluster.directory / "state"
     node_options = f"--address {read_option(cluster, 'node-0', '--address')} --rack 0"
     state_directory.mkdir()
@@ -73,8 +75,10 @@ def unit_cluster(package_prefix, start_cluster):
             (state_directory / f"monitor-{index}").mkdir()
             start_unit("monitor@", index, "", port)
         start_unit("node@", 0, node_options, NODE_PORT)
+        start_unit("index@", 0, "", INDEX_PORT)
         start_unit("gateway", "", f"--listen {host}:{S3_PORT}", GATEWAY_PORT)
         cluster.wait_until_clean()
+        wait_until(lambda: cluster.run_json("status")["index_servers"][0]["current"], "the index server is current")
         assert "AccessDenied" in fetch_text(cluster, S3_PORT, "/")
         yield cluster
 
@@ -163,7 +167,7 @@ def test_alert_rules_follow_the_exported_metrics(unit_cluster, package_prefix):
     unit_cluster.apply_fault("kill", "node:1")
     wait_for_alerts("NodesDown", "GroupsDegraded")
     unit_cluster.apply_fault("kill", "node:2")
-    wait_for_alerts("NodesDown", "GroupsUnavailable", "NoWitnessQuorum")
+    wait_for_alerts("NodesDown", "GroupsUnavailable", "NoWitnessQuorum", "IndexServerBehind")
     (unit_cluster.directory / "node-1/proof").unlink()
     unit_cluster.apply_fault("restart", "node:1")
     wait_until(lambda: "KaskadeNodeAwaited" in list_alerts(unit_cluster, rules_path), "node 2 is awaited")

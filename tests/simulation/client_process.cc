@@ -20,7 +20,8 @@ ClientProcess::ClientProcess(Cluster& cluster, ClientHistory& history, uint64_t 
 Actor& ClientProcess::CreateActor() {
   Random& random = environment_.random;
   ClientCoreOptions options = environment_.scenario.client;
-  if (is_verifier_) options = {.monitor_count = options.monitor_count};
+  if (is_verifier_)
+    options = {.monitor_count = options.monitor_count, .index_server_count = options.index_server_count};
   const auto short_timeout = std::chrono::duration_cast<std::chrono::milliseconds>(random.DrawDuration(20ms, 1s));
   options.client = {.timeout = is_verifier_ || random.DrawFlag(0.5) ? kLongTimeout : short_timeout,
                     .read_policy = random.DrawFlag(0.7) ? ReadPolicy::kPair : ReadPolicy::kPrimary,

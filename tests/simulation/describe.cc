@@ -48,7 +48,7 @@ std::string DescribeValue(const T& value) {
     return Describe(value);
   } else if constexpr (std::is_same_v<T, StateRecord>) {
     return fmt::format("<{} after {}>", value.epoch, value.base_epoch);
-  } else if constexpr (std::is_same_v<T, decltype(MonitorOptions::on_certified)>) {
+  } else if constexpr (std::is_same_v<T, decltype(MonitorOptions::on_certified)> || std::is_same_v<T, UsageFunction>) {
     return "-";
   } else if constexpr (std::is_same_v<T, GroupHeader>) {
     return fmt::format("G{} t{} v{}{}", value.group, value.term, value.row_version, value.row ? " +row" : "");
@@ -66,7 +66,7 @@ std::string DescribeValue(const T& value) {
 
 }  // namespace
 
-std::string Describe(PeerId peer) { return fmt::format("{}{}", "nmca"[static_cast<int>(peer.role)], peer.id); }
+std::string Describe(PeerId peer) { return fmt::format("{}{}", "nmcai"[static_cast<int>(peer.role)], peer.id); }
 
 std::string Describe(LogPosition position) { return fmt::format("{}.{}", position.term, position.index); }
 

@@ -56,7 +56,7 @@ class Fabric {
   void ResetConnections(Process& process, bool loses_messages);
 
  private:
-  static constexpr size_t kMaxProcessCount = 16;
+  static constexpr size_t kMaxProcessCount = 20;
 
   // Returns false, and schedules the refusal if there is one, if `receiver` is not running.
   bool OpenLink(Process& sender, Process& receiver);

@@ -1,6 +1,7 @@
 #include "simulation/scenario.h"
 
 #include "map/ballot.h"
+#include "map/index_slices.h"
 #include "simulation/keyed_random.h"
 
 namespace kaskade::simulation {
@@ -325,6 +326,42 @@ void FocusOnReleases(KeyedRandom& random, Scenario& scenario) {
   GetWeight(scenario, FaultKind::kDestroyVoters) = 0;
 }
 
+// Listings go through index servers, which fail and lag.
+void AddIndexServers(KeyedRandom& random, Scenario& scenario) {
+  ClientCoreOptions& client = scenario.client;
+  client.index_server_count = std::min<uint32_t>(random.DrawOneOf({1, 1, 2, 2, 4}), 2 * scenario.monitor.group_count);
+  ShrinkLimit(random, client.max_running_indexed_listings, 1, 3);
+  ShrinkLimit(random, client.list_share_margin, 1, 2);
+  client.max_omitted_groups = random.DrawOneOf({0, 4});
+  ShrinkTimer(random, client.index_hedge_delay, 5ms);
+  ShrinkTimer(random, client.index_silence_timeout, 50ms);
+  ShrinkTimer(random, client.listing_outage_timeout, 50ms);
+
+  IndexOptions& index = scenario.index;
+  index.slice_count = GetSliceCount(client.index_server_count);
+  index.monitor_count = client.monitor_count;
+  index.poll_cost = random.DrawDuration(10us, 3ms);
+  index.idle_round_interval = random.DrawDuration(100ms, 2s);
+  ShrinkTimer(random, index.poll_timeout, 10ms);
+  ShrinkTimer(random, index.omission_delay, 20ms);
+  ShrinkTimer(random, index.copy_page_timeout, 20ms);
+  ShrinkLimit(random, index.page_limit, 1, 3);
+  ShrinkLimit(random, index.max_urgent_lag, 1, 4);
+  ShrinkLimit(random, index.max_copy_request_count, 1, 2);
+  ShrinkLimit(random, index.max_copy_backlog_bytes, 1, 500);
+  ShrinkLimit(random, index.max_backlog_bytes, 1, 1000);
+  ShrinkLimit(random, index.max_request_count, 1, 8);
+  ShrinkLimit(random, index.max_scan_row_count, 1, 20);
+  ShrinkLimit(random, index.max_page_bytes, 1, 200);
+  ShrinkLimit(random, index.sweep_step_row_count, 1, 4);
+
+  scenario.index_fault_gap = scenario.fault_time * 2 / static_cast<int>(random.DrawScale(1, 30));
+  scenario.request_weights[static_cast<size_t>(RequestKind::kList)] = random.DrawScale(3, 15);
+  for (const Message& message : {Message(FeedPollReply()), Message(FeedPageReply())}) {
+    if (random.DrawFlag(0.3)) scenario.delay_probabilities[message.index()] = random.DrawScale(0.02, 0.4);
+  }
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint32_t seed) {
@@ -373,6 +410,7 @@ Scenario DrawScenario(uint32_t seed) {
   if (!scenario.restores_etcd && random.Fork("site restore").DrawFlag(0.04)) FocusOnSiteRestore(scenario);
   scenario.upgrades_nodes = !scenario.restores_etcd && !scenario.restores_site && random.Fork("upgrade").DrawFlag(0.1);
   scenario.uses_batches = !scenario.upgrades_nodes && random.Fork("batches").DrawFlag(0.25);
+  if (KeyedRandom fork = random.Fork("index servers"); fork.DrawFlag(0.15)) AddIndexServers(fork, scenario);
   return scenario;
 }
 

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "client/core_options.h"
+#include "index/options.h"
 #include "memory_store/memory_store.h"
 #include "monitor/options.h"
 #include "node/options.h"
@@ -61,6 +62,7 @@ struct Scenario {
   ClientCoreOptions client;
   size_t client_memory_limit = SIZE_MAX;
   MemoryStoreOptions store;
+  IndexOptions index;  // For `client.index_server_count` servers.
 
   Duration network_delay{};
   Duration sync_delay{};
@@ -80,6 +82,7 @@ struct Scenario {
   Duration fault_time{};
   Duration fault_gap{};
   Duration max_fault_duration{};
+  Duration index_fault_gap{};  // For each index server.
   std::array<double, static_cast<size_t>(FaultKind::kCount)> fault_weights{};
   // By message type, while faults are active.
   std::array<double, kMessageTypeCount> loss_probabilities{};

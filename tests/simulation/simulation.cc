@@ -9,6 +9,7 @@
 #include "simulation/describe.h"
 #include "simulation/fault_injector.h"
 #include "simulation/feed_consumer.h"
+#include "simulation/index_process.h"
 #include "simulation/read_prober.h"
 #include "simulation/rolling_upgrade.h"
 
@@ -56,6 +57,8 @@ class Simulation {
     for (uint32_t index = 0; index < scenario.monitor.monitor_count; ++index) {
       cluster_.monitors.emplace_back(environment_, cluster_.fabric, cluster_.etcd, cluster_.history, index);
     }
+    for (uint32_t index = 0; index < scenario.client.index_server_count; ++index)
+      index_servers_.emplace_back(cluster_, index);
     if (scenario.upgrades_nodes) upgrade_.emplace(cluster_);
     for (Process* process : cluster_.fabric.GetProcesses()) {
       environment_.Schedule(environment_.random.DrawDuration(10us, 10ms), [process] { process->Start(); });
@@ -70,6 +73,7 @@ class Simulation {
     }
     if (has_feed_consumer_) feed_consumer_.emplace(cluster_, invariants_).Start();
     injector_.emplace(cluster_, invariants_);
+    for (IndexProcess& server : index_servers_) server.ScheduleFault();
     if (upgrade_) upgrade_->ScheduleRestarts();
     environment_.RunUntil(environment_.fault_end_time);
   }
@@ -91,6 +95,11 @@ class Simulation {
     if (has_late_loss) {
       OverwriteLostKeys(verifier);
       WaitUntil("not clean", find_unclean_state);
+    }
+    // Operators wipe the index servers after a restore of the site.
+    if (!index_servers_.empty() && !environment_.scenario.restores_site) {
+      RunRequests(verifier, RequestKind::kList, [](uint32_t) { return true; });
+      for (const IndexProcess& server : index_servers_) WaitUntil("index", [&] { return server.FindDifference(); });
     }
     for (const RequestKind kind : {RequestKind::kGet, RequestKind::kPut}) {
       RunRequests(verifier, kind, [](uint32_t) { return true; });
@@ -164,6 +173,7 @@ class Simulation {
   BallotCoverage ballot_coverage_;
   ReadProber prober_;
   const bool has_feed_consumer_;
+  std::deque<IndexProcess> index_servers_;
   std::deque<ClientProcess> clients_;
   std::optional<FeedConsumer> feed_consumer_;
   std::optional<FaultInjector> injector_;

@@ -26,7 +26,8 @@ Status FaultDriver::Validate() const {
   const size_t node_count = observer_.CopyMap().nodes.size();
   for (const ScheduledFault& scheduled : workload_.faults) {
     KASKADE_RETURN_IF_ERROR(ValidateTarget(scheduled.fault.target, node_count, racks_.size()));
-    if (layout_ != nullptr && scheduled.fault.target.kind == FaultTarget::Kind::kGateway) {
+    const FaultTarget::Kind kind = scheduled.fault.target.kind;
+    if (layout_ != nullptr && (kind == FaultTarget::Kind::kGateway || kind == FaultTarget::Kind::kIndex)) {
       KASKADE_RETURN_IF_ERROR(ResolveTarget(*layout_, scheduled.fault, nullptr).status());
     }
   }

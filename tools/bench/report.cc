@@ -234,6 +234,7 @@ Json BuildReport(const Workload& workload, const RunRecord& record, const CheckR
       {"gateway_cpu_us_per_op", FormatUsage(usage.gateway_cpu_us, served_count)},
       {"node_cores", FormatUsage(usage.node_cpu_us, all.seconds * 1e6)},
       {"monitor_cores", FormatUsage(usage.monitor_cpu_us, all.seconds * 1e6)},
+      {"index_cores", FormatUsage(usage.index_cpu_us, all.seconds * 1e6)},
       {"etcd_cores", FormatUsage(usage.etcd_cpu_us, all.seconds * 1e6)},
       {"node_rss_mean_mb", FormatUsage(usage.mean_node_resident_bytes, 1e6)},
       {"node_rss_max_mb", FormatUsage(usage.max_node_resident_bytes, 1e6)},

@@ -36,6 +36,7 @@ void ResourceMeter::Update() {
     if (entry.component.kind == Component::Kind::kMonitor) usage_.monitor_cpu_us += used_us;
     if (entry.component.kind == Component::Kind::kEtcd) usage_.etcd_cpu_us += used_us;
     if (entry.component.kind == Component::Kind::kGateway) usage_.gateway_cpu_us += used_us;
+    if (entry.component.kind == Component::Kind::kIndex) usage_.index_cpu_us += used_us;
   }
 }
 

@@ -122,6 +122,7 @@ struct ResourceUsage {
   uint64_t monitor_cpu_us = 0;
   uint64_t etcd_cpu_us = 0;
   uint64_t gateway_cpu_us = 0;
+  uint64_t index_cpu_us = 0;
   uint64_t mean_node_resident_bytes = 0;  // At the end.
   uint64_t max_node_resident_bytes = 0;
   std::vector<DeviceUsage> devices;  // Of each node, if they have modeled ones.

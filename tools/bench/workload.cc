@@ -35,6 +35,8 @@ void ReadCluster(JsonReader& reader, ClusterOptions& cluster) {
   cluster.node_count = reader.ReadInteger("nodes", 1, kMaxLocalNodeCount);
   cluster.rack_count = reader.ReadInteger("racks", 1, kMaxLocalNodeCount);
   cluster.group_count = reader.ReadInteger("groups", 1, UINT32_MAX);
+  cluster.index_server_count = reader.ReadInteger("index_servers", 0, kMaxLocalIndexServerCount);
+  cluster.index_memory_mb = reader.ReadInteger("index_memory_mb", 16, 1 << 20);
   cluster.sync_delay_us = ReadDelay(reader, "sync_delay_ms");
   cluster.network_delay_us = ReadDelay(reader, "network_delay_ms");
   cluster.capacity_bytes = reader.ReadInteger("capacity_bytes", 1, UINT64_MAX);

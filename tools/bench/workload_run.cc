@@ -109,6 +109,10 @@ Status WorkloadRun::OpenCluster() {
   cluster.with_gateway = options_.interface == Interface::kS3;
   for (const ScheduledFault& scheduled : workload_.faults) {
     cluster.with_gateway |= scheduled.fault.target.kind == FaultTarget::Kind::kGateway;
+    if (const FaultTarget target = scheduled.fault.target; target.kind == FaultTarget::Kind::kIndex) {
+      const uint32_t pair_count = (std::min(target.index, kMaxLocalIndexServerCount) / 2) + 1;
+      cluster.min_index_server_count = std::max(cluster.min_index_server_count, 2 * pair_count);
+    }
     KASKADE_RETURN_IF_ERROR(ValidateTarget(scheduled.fault.target, cluster.node_count.value_or(kMaxLocalNodeCount),
                                            cluster.rack_count.value_or(kMaxLocalNodeCount)));
   }

@@ -11,7 +11,8 @@
 
 namespace kaskade {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, host, node_count, rack_count, capacity_bytes, has_gateway, disposable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterLayout, host, node_count, rack_count, capacity_bytes,
+                                                index_server_count, index_memory_mb, has_gateway, disposable)
 
 namespace {
 
@@ -20,9 +21,10 @@ namespace fs = std::filesystem;
 constexpr const char* kLayoutFileName = "cluster.json";
 
 // Both are in the order of Component::Kind.
-constexpr auto kKindNames = std::to_array<std::string_view>({"etcd", "monitor", "node", "gateway"});
-constexpr auto kFirstPorts = std::to_array<uint16_t>({19010, 19000, 20000, 19030});
+constexpr auto kKindNames = std::to_array<std::string_view>({"etcd", "monitor", "node", "gateway", "index"});
+constexpr auto kFirstPorts = std::to_array<uint16_t>({19010, 19000, 20000, 19030, 19100});
 constexpr uint16_t kFirstEtcdPeerPort = 19020;
+constexpr uint16_t kFirstIndexMetricsPort = 19200;
 
 std::vector<std::string> BuildEtcdArguments(const ClusterLayout& layout, Component member) {
   std::vector<std::string> members;
@@ -77,6 +79,7 @@ std::vector<Component> ClusterLayout::ListComponents() const {
   for (const auto& [kind, count] : {std::pair{kEtcd, kLocalMonitorCount},
                                     {kMonitor, kLocalMonitorCount},
                                     {kNode, node_count},
+                                    {kIndex, index_server_count},
                                     {kGateway, has_gateway ? 1 : 0}}) {
     for (uint32_t index = 0; index < count; ++index) components.push_back({kind, index});
   }
@@ -111,6 +114,11 @@ std::vector<std::string> ClusterLayout::BuildArguments(Component component) cons
   if (component.kind == Component::Kind::kMonitor) {
     add_option("--index", std::to_string(component.index));
     add_option("--map-backup-file", GetDirectory(component) / "map-backup");
+  } else if (component.kind == Component::Kind::kIndex) {
+    add_option("--index", std::to_string(component.index));
+    add_option("--data", GetDataDirectory(component));
+    add_option("--metrics-address", fmt::format("{}:{}", host, kFirstIndexMetricsPort + component.index));
+    if (index_memory_mb != 0) add_option("--memory-mb", std::to_string(index_memory_mb));
   } else {
     add_option("--id", std::to_string(component.index));
     add_option("--address", GetAddress(component));

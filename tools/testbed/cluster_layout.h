@@ -12,10 +12,11 @@
 namespace kaskade {
 
 inline constexpr uint32_t kLocalMonitorCount = 3;
+inline constexpr uint32_t kMaxLocalIndexServerCount = 100;
 
 // One process of a local cluster.
 struct Component {
-  enum class Kind : uint8_t { kEtcd, kMonitor, kNode, kGateway };
+  enum class Kind : uint8_t { kEtcd, kMonitor, kNode, kGateway, kIndex };
 
   Kind kind = Kind::kNode;
   uint32_t index = 0;
@@ -54,6 +55,8 @@ struct ClusterLayout {
   uint32_t node_count = 0;
   uint32_t rack_count = 0;
   uint64_t capacity_bytes = 0;  // Of each node; 0 is the size of the file system.
+  uint32_t index_server_count = 0;
+  uint32_t index_memory_mb = 0;  // 0 is the default of `kaskade index`.
   bool has_gateway = false;
   bool disposable = false;  // A benchmark created it, and the next benchmark may replace it.
 };

@@ -42,7 +42,7 @@ ScopedCoreAffinity ScopedCoreAffinity::CreateForClient(const ClusterLayout& layo
 
 ScopedCoreAffinity ScopedCoreAffinity::CreateForComponent(const ClusterLayout& layout, Component component) {
   if (component.kind == Component::Kind::kNode) return {layout, 0, CountNodeCores()};
-  if (component.kind == Component::Kind::kGateway) {
+  if (component.kind == Component::Kind::kGateway || component.kind == Component::Kind::kIndex) {
     return {layout, 0, CountCores() - CountClientCores(layout)};
   }
   return {layout, CountNodeCores(), std::max(GetFirstClientCore(), CountNodeCores() + 1)};

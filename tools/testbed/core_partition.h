@@ -2,7 +2,8 @@
 
 // Separates hundreds of nodes on one machine from the clients and monitors, which would have machines of their own
 // (journal/wake-ups.md). The cores of the nodes come first, then those of the monitors, then one for each client.
-// A gateway gets half of the clients' cores, and may also use those of the nodes and monitors.
+// A gateway gets half of the clients' cores, and may also use those of the nodes and monitors. Index
+// servers run on the same cores as a gateway.
 
 #include <sched.h>
 

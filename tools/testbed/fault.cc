@@ -16,7 +16,7 @@ constexpr auto kActionNames = std::to_array<std::string_view>(
      "heal",         "wipe",         "snapshot",     "rollback",   "slow-disk", "corrupt",    "fill-disk",
      "ignore-peers", "accuse-peers", "slow-network", "limit-link", "none",      "block-disk"});
 constexpr auto kTargetNames =
-    std::to_array<std::string_view>({"node:", "rack:", "monitor:", "monitor:leader", "all", "gateway"});
+    std::to_array<std::string_view>({"node:", "rack:", "monitor:", "monitor:leader", "all", "gateway", "index:"});
 
 Result<FaultTarget> ParseTarget(std::string_view text) {
   for (size_t kind = 0; kind < kTargetNames.size(); ++kind) {
@@ -29,7 +29,8 @@ Result<FaultTarget> ParseTarget(std::string_view text) {
     }
   }
   return MakeError(StatusCode::kInvalidArgument,
-                   "unknown target {:?}; expected node:N, rack:N, monitor:N, monitor:leader, gateway or all", text);
+                   "unknown target {:?}; expected node:N, rack:N, monitor:N, monitor:leader, index:N, gateway or all",
+                   text);
 }
 
 }  // namespace
@@ -57,7 +58,11 @@ Result<Fault> ParseFault(std::string_view action, std::string_view target, std::
                      fault.action == FaultAction::kLimitLink)) {
     return MakeError(StatusCode::kInvalidArgument, "action {} applies to nodes and monitors, not to gateway", action);
   }
-  if (IsNodeAction(fault.action) && (is_gateway || target.starts_with("monitor:"))) {
+  using enum FaultAction;
+  const bool replaces_data = fault.action == kWipe || fault.action == kSnapshot || fault.action == kRollback;
+  const bool is_unfit_for_index = fault.action == kSlowDisk || (IsNodeAction(fault.action) && !replaces_data);
+  if ((IsNodeAction(fault.action) && (is_gateway || target.starts_with("monitor:"))) ||
+      (is_unfit_for_index && fault.target.kind == FaultTarget::Kind::kIndex)) {
     return MakeError(StatusCode::kInvalidArgument, "action {} applies to nodes, not to {}", action, target);
   }
   return fault;

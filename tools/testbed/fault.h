@@ -32,10 +32,10 @@ enum class FaultAction : uint8_t {
 };
 
 struct FaultTarget {
-  enum class Kind : uint8_t { kNode, kRack, kMonitor, kMonitorLeader, kAll, kGateway };
+  enum class Kind : uint8_t { kNode, kRack, kMonitor, kMonitorLeader, kAll, kGateway, kIndex };
 
   Kind kind = Kind::kAll;
-  uint32_t index = 0;  // For kNode, kRack and kMonitor.
+  uint32_t index = 0;  // For kNode, kRack, kMonitor and kIndex.
 
   bool operator==(const FaultTarget&) const = default;
 };

@@ -50,7 +50,7 @@ void Resume(const ClusterLayout& layout, std::vector<Component> components) {
 // etcd and the gateway have no fault switches. To their peers, a stopped process is an isolated one.
 std::vector<Component> SelectWithoutSwitches(std::span<const Component> components) {
   std::vector<Component> selected(components.begin(), components.end());
-  std::erase_if(selected, [](Component component) { return component.kind == kNode || component.kind == kMonitor; });
+  std::erase_if(selected, [](Component component) { return component.kind != kEtcd && component.kind != kGateway; });
   return selected;
 }
 
@@ -200,7 +200,7 @@ Status ValidateTarget(const FaultTarget& target, uint32_t node_count, uint32_t r
   const uint32_t count = target.kind == FaultTarget::Kind::kNode   ? node_count
                          : target.kind == FaultTarget::Kind::kRack ? rack_count
                                                                    : kLocalMonitorCount;
-  if (target.index < count) return {};
+  if (target.index < count || target.kind == FaultTarget::Kind::kIndex) return {};
   return MakeError(StatusCode::kInvalidArgument, "the cluster has no {}; the highest index is {}", FormatTarget(target),
                    count - 1);
 }
@@ -213,6 +213,11 @@ Result<std::vector<Component>> ResolveTarget(const ClusterLayout& layout, const 
   if (target.kind == Kind::kMonitorLeader) return ResolveLeader(layout, fault.action, get_leader);
   if (target.kind == Kind::kMonitor) return std::vector<Component>{{kEtcd, target.index}, {kMonitor, target.index}};
   if (target.kind == Kind::kNode) return std::vector<Component>{{kNode, target.index}};
+  if (target.kind == Kind::kIndex) {
+    if (target.index < layout.index_server_count) return std::vector<Component>{{kIndex, target.index}};
+    return MakeError(StatusCode::kInvalidArgument, "the cluster has no {}; it has {} index servers",
+                     FormatTarget(target), layout.index_server_count);
+  }
   if (target.kind == Kind::kGateway) {
     if (layout.has_gateway) return std::vector<Component>{{kGateway, 0}};
     return MakeError(StatusCode::kInvalidArgument, "the cluster has no gateway; start it with --s3");

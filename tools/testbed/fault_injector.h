@@ -10,7 +10,7 @@
 
 namespace kaskade {
 
-// Checks that a cluster of `node_count` nodes in `rack_count` racks has `target`.
+// Checks that a cluster of `node_count` nodes in `rack_count` racks has `target`, unless only ResolveTarget can.
 Status ValidateTarget(const FaultTarget& target, uint32_t node_count, uint32_t rack_count);
 
 // Returns the processes that `fault` acts on. For an action that ends a fault, monitor:leader means the monitors that

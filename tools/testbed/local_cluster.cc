@@ -13,6 +13,7 @@
 #include "base/random.h"
 #include "base/status.h"
 #include "gateway/auth/credentials.h"
+#include "map/index_slices.h"
 #include "net/socket.h"
 #include "testbed/directory_ownership.h"
 #include "testbed/etcd_member.h"
@@ -142,6 +143,20 @@ Status WriteGatewayFiles(const ClusterLayout& layout) {
                      0600);
 }
 
+// Stops the processes that have read another list of index servers.
+Status SetIndexServers(uint32_t count, ClusterLayout& layout, Config& config) {
+  KASKADE_RETURN_IF_ERROR(
+      CheckRange("index servers", count, 0, std::min(kMaxLocalIndexServerCount, 2 * config.group_count)));
+  for (const Component::Kind kind : {kGateway, kIndex}) {
+    TerminateProcesses(FindProcesses(layout, ListComponents(layout, kind)), SIGTERM, kStopTimeout);
+  }
+  layout.index_server_count = count;
+  config.index_servers.clear();
+  for (const Component server : ListComponents(layout, kIndex))
+    config.index_servers.push_back(layout.GetAddress(server));
+  return {};
+}
+
 // Creates or updates the cluster's files in `directory`.
 Status PrepareCluster(const fs::path& directory, const ClusterOptions& options, ClusterLayout& layout, Config& config) {
   const Result<ClusterLayout> existing = ClusterLayout::Load(directory);
@@ -155,10 +170,17 @@ Status PrepareCluster(const fs::path& directory, const ClusterOptions& options, 
     KASKADE_RETURN_IF_ERROR(existing.ok() ? RemoveCluster(*existing) : CheckFilesAreAbsent(layout, config));
   }
   layout.capacity_bytes = options.capacity_bytes.value_or(layout.capacity_bytes);
+  const uint32_t needed_count = GetNeededIndexServerCount(layout.node_count, config.group_count);
+  const bool needs_more = !reopen || needed_count > GetNeededIndexServerCount(existing->node_count, config.group_count);
+  const uint32_t index_server_count = options.index_server_count.value_or(
+      std::max({layout.index_server_count, options.min_index_server_count, needs_more ? needed_count : 0}));
+  const bool has_new_index = index_server_count != layout.index_server_count;
+  if (has_new_index) KASKADE_RETURN_IF_ERROR(SetIndexServers(index_server_count, layout, config));
+  layout.index_memory_mb = options.index_memory_mb.value_or(layout.index_memory_mb);
   layout.has_gateway |= options.with_gateway;
   KASKADE_RETURN_IF_ERROR(CheckComponentDirectories(layout, layout.ListComponents()));
   KASKADE_RETURN_IF_ERROR(layout.Save());
-  if (!reopen || options.sync_delay_us || options.network_delay_us) {
+  if (!reopen || has_new_index || options.sync_delay_us || options.network_delay_us) {
     Config::Injection injection = config.injection.value_or(Config::Injection{});
     injection.sync_delay_us = options.sync_delay_us.value_or(injection.sync_delay_us);
     injection.network_delay_us = options.network_delay_us.value_or(injection.network_delay_us);
@@ -201,9 +223,12 @@ Status LaunchProcesses(const ClusterLayout& layout, const Config& config, std::v
   if (!admin.ok()) return admin.status();
   KASKADE_RETURN_IF_ERROR(
       WaitWhileRunning(layout, started, kStartTimeout, [&] { return CheckServing(layout, **admin); }));
-  const size_t first_gateway = started.size();
-  KASKADE_RETURN_IF_ERROR(StartComponents(layout, ListComponents(layout, kGateway), started));
-  return WaitUntilListening(layout, std::span(started).subspan(first_gateway));
+  for (const Component::Kind kind : {kIndex, kGateway}) {
+    const size_t first_index = started.size();
+    KASKADE_RETURN_IF_ERROR(StartComponents(layout, ListComponents(layout, kind), started));
+    KASKADE_RETURN_IF_ERROR(WaitUntilListening(layout, std::span(started).subspan(first_index)));
+  }
+  return {};
 }
 
 Result<uint32_t> QueryLeader(const ClusterLayout& layout) {
@@ -248,7 +273,7 @@ Status StopCluster(const ClusterLayout& layout, bool graceful) {
     if (!lock.ok()) return lock.status();
     Status status = FinishPowerLoss(layout, components);
     // etcd is always killed: it has synced all that it confirmed, and on SIGTERM it waits to transfer its leadership.
-    for (const Component::Kind kind : {kGateway, kNode, kMonitor}) {
+    for (const Component::Kind kind : {kGateway, kIndex, kNode, kMonitor}) {
       if (graceful) TerminateProcesses(FindProcesses(layout, ListComponents(layout, kind)), SIGTERM, kStopTimeout);
     }
     TerminateProcesses(FindProcesses(layout, components), SIGKILL, kStopTimeout);

@@ -21,6 +21,9 @@ struct ClusterOptions {
   std::optional<uint32_t> sync_delay_us;
   std::optional<uint32_t> network_delay_us;
   std::optional<uint64_t> capacity_bytes;
+  std::optional<uint32_t> index_server_count;  // By default it rises with the nodes, by the sizing rule.
+  uint32_t min_index_server_count = 0;         // Raises that default.
+  std::optional<uint32_t> index_memory_mb;
   // For a new cluster; see Config.
   uint8_t serial_steps = 0;
   uint32_t eviction_delay_ms = 0;

@@ -19,12 +19,7 @@ constexpr Duration kRowRequestInterval = 10ms;
 
 }  // namespace
 
-void ListScheduler::SubmitListing(Ticket& ticket) {
-  ticket.submit_time_ = clock_.now;
-  waiting_listings_.push_back(ticket);
-}
-
-void ListScheduler::SubmitRequest(Ticket& ticket, NodeId node, size_t group_count) {
+void ListScheduler::SubmitRequest(ListTicket& ticket, NodeId node, size_t group_count) {
   ticket.group_count_ = group_count;
   NodeState& state = nodes_[node];
   state.waiting_requests.push_back(ticket);
@@ -46,29 +41,16 @@ bool ListScheduler::TryRequestRows(NodeId node, size_t group_count) {
 }
 
 void ListScheduler::AdmitTickets() {
-  if (CanAdmitListing()) AdmitListing();
+  listings_.AdmitNext();
   for (size_t cost = RemoveEndedBatches(); cost < options_.list_window_groups && !queued_nodes_.empty();) {
     cost += AdmitBatch();
   }
 }
 
 TimePoint ListScheduler::GetNextTime() {
-  if (CanAdmitListing()) return clock_.now;
+  if (listings_.CanAdmit()) return clock_.now;
   if (queued_nodes_.empty()) return kNever;
   return RemoveEndedBatches() < options_.list_window_groups ? clock_.now : batches_.front().expiry_time;
-}
-
-bool ListScheduler::CanAdmitListing() const {
-  return !waiting_listings_.empty() && running_listings_.size() < options_.max_running_listings;
-}
-
-// In a lasting overload the oldest listing would always start just before its timeout, and none would finish.
-void ListScheduler::AdmitListing() {
-  const bool is_backlogged = clock_.now - waiting_listings_.front().submit_time_ > options_.client.timeout / 2;
-  Ticket& ticket = is_backlogged ? waiting_listings_.back() : waiting_listings_.front();
-  ticket.unlink();
-  running_listings_.push_back(ticket);
-  ticket.HandleAdmission();
 }
 
 size_t ListScheduler::RemoveEndedBatches() {
@@ -86,7 +68,7 @@ size_t ListScheduler::AdmitBatch() {
   batch.expiry_time = clock_.now + kBatchLeaseTime;
   for (size_t size = 0; size < kMaxBatchSize && !state.waiting_requests.empty(); ++size) {
     if (size != 0) KASKADE_COVER("client_batches_list_requests");
-    Ticket& ticket = state.waiting_requests.front();
+    ListTicket& ticket = state.waiting_requests.front();
     ticket.unlink();
     batch.requests.push_back(ticket);
     batch.cost += kRequestCost + (ticket.group_count_ / (size == 0 ? 1 : kScanCostDivisor));

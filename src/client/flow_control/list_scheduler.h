@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
 #include <cstddef>
 #include <deque>
 #include <list>
@@ -8,40 +7,25 @@
 
 #include "base/rate_limiter.h"
 #include "client/core_options.h"
+#include "client/flow_control/listing_queue.h"
 #include "map/cluster_map.h"
 #include "wire/network.h"
 
 namespace kaskade {
 
-// Bounds the work that all listings of one client cause (journal/listing-cost.md).
+// Bounds the work that the direct listings of one client cause (journal/listing-cost.md).
 //
 // A page needs every group, and each group costs three nodes a message. So only a few listings run, and their requests
 // share a window that counts groups. Requests wait in a queue for each node. Those that leave it together form a batch,
 // for which the node confirms each group's term once. A page therefore gets cheaper as more listings wait.
 class ListScheduler {
  public:
-  // A listing or a request that waits or runs. It leaves the scheduler when it is unlinked or destroyed.
-  class Ticket : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-   public:
-    // Called in AdmitTickets. It may destroy any ticket, and submit others.
-    virtual void HandleAdmission() = 0;
-
-   protected:
-    ~Ticket() = default;
-
-   private:
-    friend class ListScheduler;
-
-    TimePoint submit_time_;   // Of a listing.
-    size_t group_count_ = 0;  // Of a request.
-  };
-
   ListScheduler(const Clock& clock, Network& network, const ClientCoreOptions& options, const ClusterMap& map)
       : clock_(clock), network_(network), options_(options), map_(map) {}
 
   // Requires: `ticket` is not linked.
-  void SubmitListing(Ticket& ticket);
-  void SubmitRequest(Ticket& ticket, NodeId node, size_t group_count);
+  void SubmitListing(ListTicket& ticket) { listings_.Submit(ticket); }
+  void SubmitRequest(ListTicket& ticket, NodeId node, size_t group_count);
 
   // Pings `node`, unless a recent ping is later than `message_time`. Returns the time of the ping.
   TimePoint PingNode(NodeId node, TimePoint message_time);
@@ -54,26 +38,22 @@ class ListScheduler {
   TimePoint GetNextTime();
 
  private:
-  using TicketList = boost::intrusive::list<Ticket, boost::intrusive::constant_time_size<false>>;
-
   struct NodeState {
-    TicketList waiting_requests;
+    ListTicketList waiting_requests;
     bool is_queued = false;  // Whether `queued_nodes_` has it.
     TimePoint ping_time = TimePoint::min();
     TimePoint next_row_request_time = TimePoint::min();
   };
 
   struct Batch {
-    TicketList requests;  // Those without a reply.
-    size_t cost = 0;      // In groups.
+    ListTicketList requests;  // Those without a reply.
+    size_t cost = 0;          // In groups.
     TimePoint expiry_time;
   };
 
   static constexpr Duration kRowRequestCost = 50us;
   static constexpr int kRowRequestBurst = 1024;
 
-  bool CanAdmitListing() const;
-  void AdmitListing();
   // Returns the cost of the remaining batches.
   size_t RemoveEndedBatches();
   // Returns the cost of the new batch.
@@ -83,8 +63,7 @@ class ListScheduler {
   Network& network_;
   const ClientCoreOptions& options_;
   const ClusterMap& map_;
-  TicketList waiting_listings_;
-  TicketList running_listings_;
+  ListingQueue listings_{clock_, options_.max_running_listings, options_.client.timeout};
   std::map<NodeId, NodeState> nodes_;
   std::deque<NodeId> queued_nodes_;
   std::list<Batch> batches_;  // Oldest first.

@@ -247,6 +247,7 @@ Result<std::unique_ptr<Client>> OpenClientAs(PeerId identity, const std::string&
   if (!transport.ok()) return transport.status();
   const ClientCoreOptions core_options{.client = options,
                                        .monitor_count = static_cast<uint32_t>(config->monitors.size()),
+                                       .index_server_count = static_cast<uint32_t>(config->index_servers.size()),
                                        .forwards_uploads = config->forward_uploads && identity.role == Role::kClient};
   auto thread = ClientThread::Start(*std::move(loop), *std::move(transport), core_options);
   if (!thread.ok()) return thread.status();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "base/instrumentation.h"
 #include "base/status.h"
@@ -28,16 +27,15 @@ constexpr Duration kMaxCheckInterval = 200ms;
 // In a long outage many listings wait, so their checks follow after this fraction of the time, up to the limit.
 constexpr int kOutageCheckDivisor = 16;
 constexpr Duration kMaxOutageCheckInterval = 2s;
-// With a delimiter, a truncated page has at least this many entries, unless the limit is lower.
-constexpr uint32_t kMinDelimitedCount = 100;
 
 }  // namespace
 
-ListOperation::ListOperation(ClientContext& context, ListOptions options, std::string delimiter,
-                             Callback<Result<ListPage>> done)
-    : ClientOperation(context, context.ComputeDeadline()),
+ListOperation::ListOperation(ClientContext& context, TimePoint deadline, ListOptions options, std::string delimiter,
+                             std::vector<GroupId> groups, Callback<Result<ListPage>> done)
+    : ClientOperation(context, deadline),
       options_(std::move(options)),
       delimiter_(std::move(delimiter)),
+      groups_(std::move(groups)),
       done_(std::move(done)) {}
 
 void ListOperation::HandleAdmission() {
@@ -59,9 +57,9 @@ void ListOperation::Advance() {
   }
   if (phase_ == Phase::kQueued) return;
   if (std::exchange(phase_, Phase::kRunning) == Phase::kAdmitted) {
-    Range all{.groups = std::vector<GroupId>(GetGroupCount()), .cursor = options_.start_after};
-    std::iota(all.groups.begin(), all.groups.end(), options_.hash ? context_.map.GetGroupOfHash(*options_.hash) : 0);
-    AddStreamsByPrimary(all, {});
+    if (options_.hash) groups_ = {context_.map.GetGroupOfHash(*options_.hash)};
+    if (groups_.empty()) groups_ = ListGroupsInRange(context_.map, {});
+    AddStreamsByPrimary({.groups = groups_, .cursor = options_.start_after}, {});
     progress_time_ = context_.clock.now;
     map_epoch_ = context_.map.epoch;
   }
@@ -112,7 +110,7 @@ void ListOperation::AddStreamsByPrimary(const Range& range, const Attempts& atte
   for (const GroupId group : range.groups) groups_by_node[context_.map.groups[group].primary.node].push_back(group);
   for (auto& [node, groups] : groups_by_node) {
     // The stream's share of a page is about Poisson-distributed; three standard deviations make a second request rare.
-    const double mean = static_cast<double>(options_.limit * groups.size()) / static_cast<double>(GetGroupCount());
+    const double mean = static_cast<double>(options_.limit * groups.size()) / static_cast<double>(groups_.size());
     auto limit = static_cast<uint32_t>(mean + 3 * std::sqrt(mean)) + 3;
     // A large common prefix has keys in every stream.
     if (!delimiter_.empty()) limit = std::max(limit, kMinDelimitedCount);
@@ -360,7 +358,7 @@ void ListOperation::HandleReply(ReadReply&& reply) {
 // The result.
 
 void ListOperation::Complete(Result<ListPage> result) {
-  ListScheduler::Ticket::unlink();
+  ListTicket::unlink();
   streams_by_tag_.clear();
   streams_.clear();
   Stop();
@@ -378,32 +376,46 @@ void ListOperation::Finish() {
   Complete(std::move(page));
 }
 
-std::string ListOperation::DescribeWait() const {
-  if (phase_ == Phase::kQueued) {
-    return fmt::format("listing: it waited behind {} others, and was not sent", context_.options.max_running_listings);
-  }
-  if (streams_.empty()) return "listing";
-  const auto describe_group = [](GroupId group, const Stream& stream) {
-    return fmt::format("listing: group {} is unavailable; its primary is node {}", group, stream.primary);
+const ListOperation::Stream& ListOperation::FindLongestFailure() const {
+  return std::ranges::max_element(streams_, {}, [](const auto& entry) { return entry.second.GetFailureDuration(); })
+      ->second;
+}
+
+std::optional<std::string> ListOperation::DescribeUnavailableGroup() const {
+  const auto describe_group = [&](GroupId group) {
+    return fmt::format("listing: group {} is unavailable; its primary is node {}", group,
+                       context_.map.groups[group].primary.node);
   };
   const auto lacks_quorum = [&](GroupId group) { return context_.map_cache.LacksQuorum(context_.map.groups[group]); };
-  const Stream* longest = &streams_.begin()->second;
+  if (phase_ == Phase::kQueued) {
+    const std::vector<GroupId> groups = groups_.empty() ? ListGroupsInRange(context_.map, {}) : groups_;
+    const auto group = std::ranges::find_if(groups, lacks_quorum);
+    if (group != groups.end()) return describe_group(*group);
+  }
+  if (streams_.empty()) return std::nullopt;
   for (const auto& [id, stream] : streams_) {
     const auto group = std::ranges::find_if(stream.groups, lacks_quorum);
-    if (group != stream.groups.end()) return describe_group(*group, stream);
-    if (stream.GetFailureDuration() > longest->GetFailureDuration()) longest = &stream;
+    if (group != stream.groups.end()) return describe_group(*group);
   }
   // The primary is always silent during a relayed request.
-  const Attempts& attempts = longest->attempts;
+  const Stream& longest = FindLongestFailure();
+  const Attempts& attempts = longest.attempts;
   if ((attempts.silence >= kOutageDelay && attempts.relay == kNoNode) ||
-      (attempts.refusal_duration >= kOutageDelay && longest->GetRequestedCount() == 1)) {
-    return describe_group(longest->groups.front(), *longest);
+      (attempts.refusal_duration >= kOutageDelay && longest.GetRequestedCount() == 1)) {
+    return describe_group(longest.groups.front());
   }
-  return fmt::format("listing of the groups that node {} leads", longest->primary);
+  return std::nullopt;
+}
+
+std::string ListOperation::DescribeWait() const {
+  if (std::optional<std::string> description = DescribeUnavailableGroup()) return *std::move(description);
+  if (phase_ == Phase::kQueued) return DescribeQueuedListing(context_.options.max_running_listings);
+  if (streams_.empty()) return "listing";
+  return fmt::format("listing of the groups that node {} leads", FindLongestFailure().primary);
 }
 
 void ListOperation::Fail(const Status& cause) {
-  Complete(cause.AddContext(cause.code() == StatusCode::kUnavailable ? DescribeWait() : "listing"));
+  Complete(cause.AddContext(HasEndedWait(cause) ? DescribeWait() : "listing"));
 }
 
 }  // namespace kaskade

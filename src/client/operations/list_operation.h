@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/client_context.h"
+#include "client/listing_overload.h"
 #include "wire/common_prefix.h"
 
 namespace kaskade {
@@ -17,16 +18,24 @@ namespace kaskade {
 // all have answered, those continue whose next keys the page may still need. Groups follow their primary to a new
 // stream. The map may lag behind a takeover, so a stream whose node is silent or refuses asks the other voters for
 // rows. ListScheduler decides when the operation starts and when each request leaves.
-class ListOperation final : public ClientOperation, private ListScheduler::Ticket {
+class ListOperation final : public ClientOperation, private ListTicket {
  public:
-  // Requires: `options` is valid.
-  ListOperation(ClientContext& context, ListOptions options, std::string delimiter, Callback<Result<ListPage>> done);
+  // With a delimiter, a truncated page has at least this many entries, unless the limit is lower.
+  static constexpr uint32_t kMinDelimitedCount = 100;
+
+  // Lists `groups`, or if that is empty all that `options` names. Requires: `options` is valid.
+  ListOperation(ClientContext& context, TimePoint deadline, ListOptions options, std::string delimiter,
+                std::vector<GroupId> groups, Callback<Result<ListPage>> done);
 
   void HandleReply(ListReply&& reply) override;
   void HandleReply(ReadReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
   void Advance() override;
   void Fail(const Status& cause) override;
+
+  // Both return the start of an error message. The first returns nothing unless a group is known to be unavailable.
+  std::optional<std::string> DescribeUnavailableGroup() const;
+  std::string DescribeWait() const;
 
  private:
   using StreamId = uint64_t;
@@ -54,7 +63,7 @@ class ListOperation final : public ClientOperation, private ListScheduler::Ticke
     Duration silence{};           // Of the node, at the latest check.
   };
 
-  struct Stream final : ListScheduler::Ticket, Range {
+  struct Stream final : ListTicket, Range {
     Stream(ListOperation& owner, StreamId stream_id, Range range)
         : Range(std::move(range)), operation(owner), id(stream_id) {}
 
@@ -76,7 +85,6 @@ class ListOperation final : public ClientOperation, private ListScheduler::Ticke
 
   void HandleAdmission() override;
   CommonPrefixRule GetRule() const { return {options_.prefix, delimiter_}; }
-  size_t GetGroupCount() const { return options_.hash ? 1 : context_.map.groups.size(); }
 
   Stream& AddStream(Range&& range);
   void RemoveStream(Stream& stream);
@@ -98,12 +106,13 @@ class ListOperation final : public ClientOperation, private ListScheduler::Ticke
   void RecordRefusal(Stream& stream);
   void ScheduleRetry(Stream& stream);
 
-  std::string DescribeWait() const;
+  const Stream& FindLongestFailure() const;
   void Complete(Result<ListPage> result);
   void Finish();
 
   ListOptions options_;
   std::string delimiter_;
+  std::vector<GroupId> groups_;
   Callback<Result<ListPage>> done_;
   Phase phase_ = Phase::kNew;
   Epoch map_epoch_ = 0;  // When the streams were last woken for it, or 0 if a voter has sent a row since.

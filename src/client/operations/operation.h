@@ -11,6 +11,7 @@
 #include "map/cluster_map.h"
 #include "wire/client_messages.h"
 #include "wire/feed_messages.h"
+#include "wire/index_messages.h"
 
 namespace kaskade {
 
@@ -36,8 +37,10 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
   virtual void HandleReply(ListReply&& /*reply*/) {}
   virtual void HandleReply(FeedPollReply&& /*reply*/) {}
   virtual void HandleReply(FeedPageReply&& /*reply*/) {}
-  // Returns whether the operation was waiting for `node`.
+  virtual void HandleReply(IndexListReply&& /*reply*/) {}
+  // Both return whether the operation was waiting for that server.
   virtual bool HandleDisconnect(NodeId node) = 0;
+  virtual bool HandleIndexDisconnect(uint32_t /*server*/) { return false; }
 
   // Runs after each event and each map change, once there is a map. The first call must not complete the operation.
   virtual void Advance() = 0;

@@ -1,0 +1,2 @@
+kaskade_add_module(index kaskade_client_core)
+kaskade_add_subdirectories(.)

@@ -1,0 +1,2 @@
+pkg_check_modules(ROCKSDB REQUIRED IMPORTED_TARGET GLOBAL rocksdb)
+kaskade_add_module(index_process kaskade_index kaskade_metrics kaskade_net PkgConfig::ROCKSDB)
