@@ -15,6 +15,7 @@ namespace kaskade {
 namespace {
 
 constexpr Duration kFlushTimeout = 1s;
+constexpr size_t kMinKeptCapacity = size_t{64} << 10;
 
 // Returns the end of `text` that an error left unwritten.
 std::string_view WriteText(int descriptor, std::string_view text) {
@@ -37,12 +38,13 @@ std::string_view WriteText(int descriptor, std::string_view text) {
 struct BackgroundWriter::Queue {
   void WriteLines(int descriptor) {
     ::pthread_setname_np(::pthread_self(), "log");
+    std::string batch;  // It and `text` keep their memory, so that Append rarely allocates.
     std::unique_lock lock(mutex);
     while (true) {
       condition.wait(lock, [this] { return is_closed || !text.empty(); });
       if (text.empty()) return;
       condition.wait_for(lock, options.batch_delay, [this] { return is_closed; });
-      const std::string batch = std::exchange(text, {});
+      batch.swap(text);
       uint64_t unreported_count = std::exchange(dropped_count, 0);
       is_writing = true;
       lock.unlock();
@@ -50,6 +52,8 @@ struct BackgroundWriter::Queue {
       if (unreported_count > 0 && WriteText(descriptor, options.format_dropped_count(unreported_count)).empty()) {
         unreported_count = 0;
       }
+      if (batch.capacity() > std::max(kMinKeptCapacity, 4 * batch.size())) std::string().swap(batch);
+      batch.clear();
       lock.lock();
       dropped_count += unreported_count;
       is_writing = false;

@@ -1,8 +1,9 @@
 #include "gateway/access_log.h"
 
 #include <fcntl.h>
-#include <fmt/compile.h>
+#include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/status.h"
@@ -14,7 +15,7 @@ namespace {
 
 // About 30,000 lines: a third of a second of a large gateway's requests.
 constexpr size_t kMaxQueuedSize = size_t{8} << 20;
-constexpr Duration kBatchDelay = 20ms;
+constexpr Duration kBatchDelay = 100ms;
 
 Result<FileDescriptor> OpenLogFile(const std::string& path) {
   // With O_NONBLOCK, a FIFO without a reader is an error and not a hang.
@@ -34,17 +35,34 @@ std::string_view FormatSecond(uint64_t unix_us) {
   return text;
 }
 
-// Omits an empty `value`.
-void AppendField(std::string& line, std::string_view name, std::string_view value) {
-  if (value.empty()) return;
-  line.append(",\"").append(name).append("\":");
-  const auto is_plain = [](char byte) { return byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\'; };
-  if (std::ranges::all_of(value, is_plain)) {
-    line.append("\"").append(value).append("\"");
-  } else {
-    line += FormatJson(value);
+// Builds a line on the stack. A `prefix` ends with a field's quoted name and a colon.
+class LineBuilder {
+ public:
+  std::string_view GetText() const { return {buffer_.data(), buffer_.size()}; }
+
+  [[gnu::noinline]] void Append(std::string_view first, std::string_view second = {}) {
+    const size_t size = buffer_.size();
+    buffer_.resize(size + first.size() + second.size());
+    std::ranges::copy(second, std::ranges::copy(first, buffer_.data() + size).out);
   }
-}
+
+  void AppendNumber(std::string_view prefix, uint64_t value) {
+    const fmt::format_int digits(value);
+    Append(prefix, {digits.data(), digits.size()});
+  }
+
+  // Omits an empty `value`.
+  void AppendString(std::string_view prefix, std::string_view value) {
+    if (value.empty()) return;
+    const auto is_plain = [](char byte) { return byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\'; };
+    if (!std::ranges::all_of(value, is_plain)) return Append(prefix, FormatJson(value));
+    Append(prefix, "\"");
+    Append(value, "\"");
+  }
+
+ private:
+  fmt::basic_memory_buffer<char, 512> buffer_;
+};
 
 }  // namespace
 
@@ -68,24 +86,28 @@ Status AccessLog::Reopen() {
 
 // The query is left out: that of a presigned URL is a credential.
 void AccessLog::Append(const RequestRecord& record) {
-  std::string line;
-  line.reserve(512);
-  line += fmt::format(FMT_COMPILE(R"({{"time":"{}.{:06}Z","status":{},"duration_us":{},"response_bytes":{})"),
-                      FormatSecond(record.start.unix_us), record.start.unix_us % kMicrosecondsPerSecond, record.status,
-                      ToMicroseconds(record.response_time), record.response_size);
-  AppendField(line, "error", record.error_code);
-  AppendField(line, "key_id", record.access_key);
-  AppendField(line, "operation", record.operation);
+  LineBuilder line;
+  // The leading 1 keeps the zeros.
+  const fmt::format_int fraction(kMicrosecondsPerSecond + (record.start.unix_us % kMicrosecondsPerSecond));
+  line.Append(R"({"time":")", FormatSecond(record.start.unix_us));
+  line.Append(".", {fraction.data() + 1, fraction.size() - 1});
+  line.AppendNumber(R"(Z","status":)", record.status);
+  line.AppendNumber(R"(,"duration_us":)", ToMicroseconds(record.response_time));
+  line.AppendNumber(R"(,"response_bytes":)", record.response_size);
+  line.AppendString(R"(,"error":)", record.error_code);
+  line.AppendString(R"(,"key_id":)", record.access_key);
+  line.AppendString(R"(,"operation":)", record.operation);
   if (record.request != nullptr) {
-    AppendField(line, "bucket", record.request->bucket);
-    AppendField(line, "object", record.request->key);
-    AppendField(line, "copy_source", record.request->FindHeader("x-amz-copy-source").value_or(""));
+    line.AppendString(R"(,"bucket":)", record.request->bucket);
+    line.AppendString(R"(,"object":)", record.request->key);
+    line.AppendString(R"(,"copy_source":)", record.request->FindHeader("x-amz-copy-source").value_or(""));
   }
-  if (!record.deleted_keys.empty()) line.append(",\"objects\":").append(FormatJson(record.deleted_keys));
-  AppendField(line, "client", record.http->peer.address);
-  AppendField(line, "forwarded_for", FindField(record.http->headers, "x-forwarded-for").value_or(""));
-  AppendField(line, "request_id", record.request_id);
-  writer_.Append(line.append("}\n"));
+  if (!record.deleted_keys.empty()) line.Append(R"(,"objects":)", FormatJson(record.deleted_keys));
+  line.AppendString(R"(,"client":)", record.http->peer.address);
+  line.AppendString(R"(,"forwarded_for":)", FindField(record.http->headers, "x-forwarded-for").value_or(""));
+  line.AppendString(R"(,"request_id":)", record.request_id);
+  line.Append("}\n");
+  writer_.Append(line.GetText());
 }
 
 }  // namespace kaskade::gateway
