@@ -85,8 +85,9 @@ Result<Authenticator> Authenticator::Create(const Config& config, PeerId self) {
 
 Status Authenticator::ReloadKeys() {
   Result<KeyRing> keys = KeyRing::Load(config_, self_);
-  if (keys.ok()) keys_ = *std::move(keys);
-  return keys.status();
+  KASKADE_RETURN_IF_ERROR(keys.status());
+  keys_ = *std::move(keys);
+  return {};
 }
 
 std::shared_ptr<MacKey> Authenticator::GetOwnGatewayKey() const {

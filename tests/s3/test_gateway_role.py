@@ -5,8 +5,10 @@ import shutil
 
 import pytest
 
-from cluster.harness import run_kaskade
+from cluster.harness import run_kaskade, wait_until
+from cluster.releases import requires_release, upgrade_monitors
 from cluster.status_codes import PERMISSION_DENIED
+from s3.endpoint import Endpoint
 
 
 def run_client(cluster, *arguments, stdin=b""):
@@ -49,3 +51,23 @@ def test_gateway_does_not_start_without_the_gateway_key(s3_cluster, tmp_path, ke
     address = f"{s3_cluster.get_host()}:9555"
     result = run_kaskade("-c", tmp_path / "kaskade.toml", "gateway", "--listen", address, check=False)
     assert result.returncode == PERMISSION_DENIED and b"copy one gateway.key" in result.stderr, result
+
+
+@requires_release
+def test_upgrade_takes_s3_keys_from_native_clients(select_release, start_cluster):
+    cluster = start_cluster(nodes=3, s3=True)
+    s3 = Endpoint.from_cluster(cluster).create_client()
+    s3.create_bucket(Bucket="clips")
+    s3.put_object(Bucket="clips", Key="clip", Body=b"clip")
+    upgrade_monitors(cluster, select_release)
+    for target in ("node:0", "node:1", "node:2", "gateway"):
+        for action in ("stop", "restart"):
+            cluster.apply_fault(action, target)
+        cluster.wait_until_clean()
+    wait_until(lambda: cluster.run_json("status")["cluster_version"] == 2, "cluster version 2")
+    key = run_client(cluster, "ls", ".s3/o/").stdout.decode().strip()
+    assert run_client(cluster, "get", key, "-").stdout == b"clip"
+    assert cluster.run_json("finish-upgrade", "--yes")["refused_clients"] == []
+    wait_until(lambda: run_client(cluster, "get", key, "-").returncode == PERMISSION_DENIED, "the refusal")
+    endpoint = Endpoint.from_cluster(cluster)
+    wait_until(lambda: endpoint.send_signed("GET", "/clips/clip", {})[0] == 200, "the gateway serves the object")
