@@ -128,6 +128,7 @@ bug, named after its symptom.
 - [A completion that takes effect once](s3-completion.md)
 - [The gateway's memory budget](s3-memory.md)
 - [Multipart uploads on compare-and-swap](s3-multipart.md)
+- [What operators see of nodes and of each other](node-observability.md)
 - [Readiness, the access log and `locate`](s3-operation.md)
 - [Public reads](s3-public-reads.md)
 - [The order of overlapping puts](s3-put-order.md)

@@ -68,6 +68,17 @@ it before the first run.
 Accepting `x-amz-acl: public-read` and doing nothing would let several presigned URL tests past their setup. That would
 tell a client that an object is public when it is not, so they stay unselected, and docs/s3.md counts them.
 
+With forms and CORS the selection has 290 tests, and a run with Debian's boto3 1.26 passed 260, below the target of 90%. None of the difference was the gateway's:
+
+| Client | Passed of 290 |
+|---|---|
+| boto3 1.26 with `awscrt` | 260 |
+| The same with `BOTO_DISABLE_CRT`, which the runner now sets | 265; 15 of the others name parameters that this boto3 lacks |
+| boto3 1.45 | 280; the others are the 10 of docs/s3.md |
+
+I listed the actions and clauses of every test that puts a bucket policy, to select those of public reads. Only `test_bucket_policy_upload_part_copy` stays within the supported
+language, and it needs a second account. Even `test_set_get_del_bucket_policy` grants `s3:ListBucket`, which a gateway refuses since it does not enforce it.
+
 ## Fuzzing
 
 The request, aws-chunked and XML targets each ran for 60 s under the address and undefined-behavior sanitizers

@@ -50,3 +50,16 @@ request to that of release 0.2.0. Builds without the change were up to 3% from 1
 
 I had expected the timestamps to be free, and callgrind, which counted 1 to 2% more instructions, does not see the kernel. The log costs 3 to 4 us, which is over 3% of
 the gateway's CPU, and 1 to 3% of that of all servers in `docs/performance.md`.
+
+## A cheaper log
+
+Ratios between two gateways on a loaded machine cannot resolve 3%. So I sampled one gateway with `perf record --call-graph dwarf` under the same load, and took the share of its samples that were in
+`AccessLog::Append` or on the log's thread. Old and new ran alternately, three times for each method, with the log on ext4.
+
+| | `Append` | The log's thread | Together |
+|---|---|---|---|
+| Before | 1.7 to 2.4% | 0.9 to 1.5% | 2.9 to 4.0% |
+| After | 1.0 to 1.3% | 0.2 to 0.4% | 1.3 to 1.5% |
+
+The thread's cost was its wake-ups, not its bytes: a batch now gathers for 100 ms, which is also what a crash loses. In `Append`, the queue grew from nothing for each batch, and a line
+took two allocations. The writer now swaps two buffers, and a line is built on the stack. I did not measure those two apart.

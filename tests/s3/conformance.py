@@ -76,6 +76,7 @@ def main(checkout: str, python: str, *pytest_arguments: str) -> int:
         config_path.write_text(format_config(endpoint))
         command = [python, "-m", "pytest", "-q", *pytest_arguments, *(test for test in features if not features[test])]
         environment = {**endpoint.get_environment(), "S3TEST_CONF": str(config_path)}
+        environment["BOTO_DISABLE_CRT"] = "true"  # That signer fails on the headers that some tests change.
         return subprocess.run(command, cwd=checkout, env=environment).returncode
 
 
