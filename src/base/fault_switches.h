@@ -42,6 +42,8 @@ struct FaultSwitches {
   std::atomic<DeviceKind> device_kind;
   std::atomic<uint32_t> page_cache_mb;
   DeviceCounters device_counters;
+  // Not a fault. A node does at once what it would do to its store as that ages, and then clears this.
+  std::atomic<bool> ages_store;
 };
 
 // Maps `path`, creating it with zeros if it does not exist.

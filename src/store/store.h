@@ -202,6 +202,10 @@ class Store {
   virtual bool IsCached(GroupId group, std::string_view key) const = 0;
   // Loads the key's record, or its absence, in the background, so that a Lookup in `done` does not wait.
   virtual void Prefetch(GroupId group, std::string_view key, std::function<void()> done) = 0;
+  // The same for a `done` that reads the payload too.
+  virtual void PrefetchForRead(GroupId group, std::string_view key, std::function<void()> done) {
+    Prefetch(group, key, std::move(done));
+  }
   // A hint that loads what `accesses` will touch into the CPU's cache. Requires: at most kMaxKeyAccessCount.
   virtual void PrefetchMemory(std::span<const KeyAccess> /*accesses*/) const {}
   // Loads, in the background, what InstallRecord will need for `records`, which may be destroyed once it calls `done`
@@ -240,8 +244,15 @@ class Store {
                            ReadCallback done) = 0;
   // Reads the inline payloads of those `objects` that are applied records here. Needs no prefetch. It may leave out the
   // payloads after the first kMaxPackedBytes. It adds those whose records a salvage has lost, but unverified.
+  // It reads ahead if the calls for a group name consecutive records in index order.
   virtual void ReadPackedPayloads(GroupId group, std::vector<ObjectReference> objects,
                                   std::function<void(PackedPayloads)> done) = 0;
+  // For a reader of the whole `blob` that is not urgent: loads several MiB around `offset` in the background.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override keeps `done`.
+  virtual void PrefetchBlobForRebuild(GroupId /*group*/, RequestId /*blob*/, uint64_t /*offset*/,
+                                      std::function<void()> done) {
+    done();
+  }
   // Reads a complete blob, or yields kNotFound. The blob of a replaced record stays readable for some seconds, and
   // longer while it is being read, unless space is short. The intact ranges of a damaged blob stay readable too.
   virtual void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) = 0;

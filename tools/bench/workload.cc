@@ -48,6 +48,9 @@ void ReadColdStart(JsonReader& reader, DeviceOptions& device) {
   const Result<DeviceKind> kind = ParseDeviceKind(reader.ReadString("device").value_or(""));
   if (!kind.ok()) reader.Fail(kind.status().message());
   device.kind = *kind;
+  const std::string age = reader.ReadString("age").value_or("old");
+  if (age != "old" && age != "new") reader.Fail(fmt::format("unknown age {:?}; expected old or new", age));
+  device.ages_stores = age == "old";
   device.page_cache_mb = reader.ReadInteger("page_cache_mb", 1, kMaxPageCacheMb).value_or(device.page_cache_mb);
 }
 

@@ -27,6 +27,17 @@ Status VisitSwitches(const ClusterLayout& layout, const std::function<void(Fault
   return {};
 }
 
+Status AgeStores(const ClusterLayout& layout) {
+  KASKADE_RETURN_IF_ERROR(VisitSwitches(layout, [](FaultSwitches& switches) { switches.ages_store = true; }));
+  return WaitWhileRunning(layout, {}, kCleanTimeout, [&] {
+    size_t aging_count = 0;
+    KASKADE_RETURN_IF_ERROR(
+        VisitSwitches(layout, [&](FaultSwitches& switches) { aging_count += switches.ages_store ? 1 : 0; }));
+    return aging_count == 0 ? Status()
+                            : MakeError(StatusCode::kUnavailable, "{} nodes are still aging their stores", aging_count);
+  });
+}
+
 }  // namespace
 
 Result<DeviceKind> ParseDeviceKind(std::string_view name) {
@@ -43,6 +54,7 @@ Status RestartWithColdCaches(const ClusterLayout& layout, const DeviceOptions& d
   if (!admin.ok()) return admin.status();
   KASKADE_RETURN_IF_ERROR((*admin)->WaitUntilClean(kCleanTimeout));
   const std::vector<Component> nodes = ListNodes(layout);
+  if (device.ages_stores) KASKADE_RETURN_IF_ERROR(AgeStores(layout));
   // After a graceful stop, the primaries would return to their nodes during the measurement.
   TerminateProcesses(FindProcesses(layout, nodes), SIGKILL, kStopTimeout);
   KASKADE_RETURN_IF_ERROR(VisitSwitches(layout, [&](FaultSwitches& switches) {

@@ -17,6 +17,7 @@ inline constexpr uint32_t kMaxPageCacheMb = 16'384;
 struct DeviceOptions {
   DeviceKind kind = DeviceKind::kNone;
   uint32_t page_cache_mb = 256;  // Of each node.
+  bool ages_stores = true;       // Each node first sorts its segments and merges its index, as it would in time.
 };
 
 // An error names the valid values.

@@ -81,6 +81,7 @@ Status ClearFaultSwitches(const ClusterLayout& layout, Component component) {
   (*switches)->link_kbit_per_s = 0;
   (*switches)->block_syncs = false;
   (*switches)->is_opening_store = false;
+  (*switches)->ages_store = false;
   return {};
 }
 

@@ -44,6 +44,9 @@ void ClearGroupLocalHashes(WriteRequest& request) {
   for (SideWrite& write : request.batch->side_writes) ClearGroupLocalHash(write.key);
 }
 
+bool ReadsPayload(const ReadRequest& request) { return request.length != 0; }
+bool ReadsPayload(const WriteRequest& /*request*/) { return false; }
+
 // Returns the key number `index` of those whose records `request` needs, or null after the last. It may be empty.
 const std::string* FindNeededKey(const ReadRequest& request, size_t index) {
   return index == 0 && request.path != ReadPath::kConfirm ? &request.key : nullptr;
@@ -83,7 +86,8 @@ void RequestRouter::PrefetchAndDeliver(PeerId client, Request& request, size_t k
   if (context_.HasTooManyPendingReads()) return Refuse<Reply>(client, request.header, ReplyCode::kOverloaded);
   ++context_.pending_reads;
   const std::string key_copy = *key;
-  context_.store.Prefetch(group, key_copy, [this, client, key_index, request = std::move(request)]() mutable {
+  const auto prefetch = ReadsPayload(request) ? &Store::PrefetchForRead : &Store::Prefetch;
+  (context_.store.*prefetch)(group, key_copy, [this, client, key_index, request = std::move(request)]() mutable {
     --context_.pending_reads;
     PrefetchAndDeliver<Reply>(client, request, key_index + 1);
   });

@@ -63,7 +63,7 @@ TimePoint PayloadServer::ServeRecoveryQueue() {
       Refuse(queued);
     } else if (const auto* request = std::get_if<PayloadRequest>(&queued.request)) {
       pacer_.CountServedBytes(request->length);
-      SendPayload(queued.sender, *request);
+      PrefetchAndSendPayload(queued.sender, *request);
     } else {
       SendInlinePayloads(queued.sender, std::get<RecoveryRequest>(std::move(queued.request)));
       // Client requests that have arrived meanwhile come before the next batch.
@@ -82,6 +82,15 @@ void PayloadServer::Refuse(const QueuedRequest& queued) {
                                  PayloadReply{groups_.MakeReplyHeader(request->header, ReplyCode::kOverloaded)});
   }
   context_.network.Send(queued.sender, RecoveryReply{std::get<RecoveryRequest>(queued.request).tag});
+}
+
+void PayloadServer::PrefetchAndSendPayload(PeerId sender, const PayloadRequest& request) {
+  if (!request.blob || context_.HasTooManyPendingReads()) return SendPayload(sender, request);
+  ++context_.pending_reads;
+  context_.store.PrefetchBlobForRebuild(request.header.group, *request.blob, request.offset, [this, sender, request] {
+    --context_.pending_reads;
+    SendPayload(sender, request);
+  });
 }
 
 void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {

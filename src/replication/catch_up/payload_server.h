@@ -35,6 +35,7 @@ class PayloadServer {
   void Enqueue(PeerId sender, std::variant<PayloadRequest, RecoveryRequest> request);
   TimePoint ServeRecoveryQueue();
   void Refuse(const QueuedRequest& queued);
+  void PrefetchAndSendPayload(PeerId sender, const PayloadRequest& request);
   void SendPayload(PeerId sender, const PayloadRequest& request);
   void ReadInlineRange(const PayloadRequest& request, Store::ReadCallback done);
   void SendInlinePayloads(PeerId sender, RecoveryRequest&& request);

@@ -45,6 +45,7 @@ struct PackExtent {
   uint32_t GetCell() const { return last_page / kCellPageCount; }
   uint32_t GetEndPage() const { return last_page + 1U; }
   uint32_t GetFirstPage() const { return GetEndPage() - CountExtentPages(size); }
+  uint64_t GetByteCount() const { return CountExtentPages(size) * kPageSize; }
   uint64_t GetOffset() const { return GetFirstPage() * kPageSize; }
 
   BlobKey key;

@@ -49,6 +49,8 @@ class PackIndex {
   std::shared_ptr<PackFile> AddPack(PackId id);
   void ErasePack(PackFile& pack);
   std::vector<std::shared_ptr<PackFile>> ListPacks() const;
+  // Returns null if there is none.
+  const PackFile* FindPack(PackId id) const { return packs_.contains(id) ? packs_.at(id).get() : nullptr; }
   // Call it after any change of `pack`.
   void UpdateLists(PackFile& pack);
 
@@ -69,6 +71,7 @@ class PackIndex {
   std::vector<BlobKey> ListBlobs(GroupInstance instance, size_t limit) const;
   BlobTotals GetTotals(GroupInstance instance) const;
 
+  PackId next_pack() const { return next_pack_; }
   uint64_t spare_bytes() const { return spare_page_count_ * kPageSize; }
   bool has_reclaimable_packs() const { return !reclaimable_packs_.empty(); }
 

@@ -53,6 +53,28 @@ std::vector<BlobKey> PackStore::ListProvisionalBlobs() const {
   return keys;
 }
 
+std::vector<PackExtent> PackStore::ListExtents(uint64_t& position, uint64_t max_bytes) const {
+  std::vector<PackExtent> extents;
+  for (uint64_t bytes = 0; extents.empty();) {
+    const std::lock_guard lock(mutex_);
+    const auto id = static_cast<PackId>(position >> 32);
+    if (id >= index_.next_pack()) break;
+    const PackFile* pack = index_.FindPack(id);
+    for (const PackExtent& extent : pack != nullptr ? std::span(pack->extents()) : std::span<const PackExtent>()) {
+      if (extent.state != ExtentState::kLive || extent.GetFirstPage() < static_cast<uint32_t>(position)) continue;
+      if (bytes >= max_bytes) break;
+      bytes += extents.emplace_back(extent).size;
+    }
+    position = extents.empty() ? (id + uint64_t{1}) << 32 : uint64_t{id} << 32 | extents.back().GetEndPage();
+  }
+  return extents;
+}
+
+double PackStore::GetFractionBefore(uint64_t position) const {
+  const std::lock_guard lock(mutex_);
+  return std::min(static_cast<double>(position >> 32) / index_.next_pack(), 1.0);
+}
+
 BlobTotals PackStore::GetTotals(GroupInstance instance, std::span<const RequestId> excluded) const {
   std::unique_lock lock(mutex_);
   BlobTotals totals = index_.GetTotals(instance);
@@ -92,7 +114,7 @@ std::shared_ptr<BlobFileReader> PackStore::OpenIfCached(BlobKey key) {
   return reader.ok() ? *reader : nullptr;
 }
 
-Result<std::shared_ptr<BlobFileReader>> PackStore::Open(BlobKey key) {
+Result<std::pair<std::shared_ptr<File>, PackExtent>> PackStore::OpenExtent(BlobKey key) {
   std::shared_ptr<File> closed_file;
   std::unique_lock lock(mutex_);
   ExtentReference found = index_.FindBlob(key);
@@ -111,11 +133,15 @@ Result<std::shared_ptr<BlobFileReader>> PackStore::Open(BlobKey key) {
     found.pack->read_file = *file;
   }
   if (!found) return Status(StatusCode::kNotFound, "the blob is not stored");
-  const PackExtent extent = *found.extent;
-  std::shared_ptr<File> file = PinExtent(found);
-  lock.unlock();
-  if (!is_in_memory_) file->StartReadahead(extent.GetOffset(), CountExtentPages(extent.size) * kPageSize);
-  return BlobFileReader::OpenRange(std::move(file), extent.GetOffset(), key.id, extent.size, /*may_wait=*/true);
+  return std::pair(PinExtent(found), *found.extent);
+}
+
+Result<std::shared_ptr<BlobFileReader>> PackStore::Open(BlobKey key) {
+  const auto opened = OpenExtent(key);
+  if (!opened.ok()) return opened.status();
+  const auto& [file, extent] = *opened;
+  if (!is_in_memory_) file->StartReadahead(extent.GetOffset(), extent.GetByteCount());
+  return BlobFileReader::OpenRange(file, extent.GetOffset(), key.id, extent.size, /*may_wait=*/true);
 }
 
 // Each use opens the file anew, which also shows whether it still has its name and its size.

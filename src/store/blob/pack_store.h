@@ -48,12 +48,18 @@ class PackStore {
   std::vector<GroupInstance> ListInstances() const;
   std::vector<BlobKey> ListBlobs(GroupInstance instance, size_t limit = SIZE_MAX) const;
   std::vector<BlobKey> ListProvisionalBlobs() const;
+  // Returns live extents of about `max_bytes` from one pack, starting at `position`, and moves that behind them. A
+  // position is a pack's ID times 2^32, plus a page. Returns none after the last pack.
+  std::vector<PackExtent> ListExtents(uint64_t& position, uint64_t max_bytes) const;
+  // Estimates the part of all packed bytes that lies before such a position.
+  double GetFractionBefore(uint64_t position) const;
   BlobTotals GetTotals(GroupInstance instance, std::span<const RequestId> excluded = {}) const;
   // The pages of removed blobs that the file system still counts as used.
   uint64_t GetSpareBytes() const;
   bool HasReclaimableSpace() const;
 
-  // Yields kNotFound unless the blob is packed.
+  // These two yield kNotFound unless the blob is packed. The first reads nothing, and its file pins the extent.
+  Result<std::pair<std::shared_ptr<File>, PackExtent>> OpenExtent(BlobKey key);
   Result<std::shared_ptr<BlobFileReader>> Open(BlobKey key);
 
   // Writes the bytes of `writes`, durably unless they are provisional, or sets their `status`.

@@ -29,6 +29,20 @@ Status VerifyBlobRange(const StoreContext& context, BlobKey key, uint64_t size, 
   return reader.ok() ? (*reader)->ReadVerified(offset, length).status() : reader.status();
 }
 
+uint64_t PlanBlobRead(const StoreContext& context, BlobKey key, uint64_t offset, uint64_t size, ReadPlan& plan) {
+  if (const auto packed = context.packs->OpenExtent(key); packed.ok()) {
+    const auto& [file, extent] = *packed;
+    plan.AddRange(file, extent.GetOffset(), extent.GetByteCount());
+    return extent.size;
+  }
+  const auto file = File::Open(context.layout.GetBlobPath(key.instance, key.id));
+  if (!file.ok()) return 0;
+  const uint64_t remaining_size = SubtractOrZero((*file)->GetSize(), offset);
+  if (offset + size >= GetBlobSize((*file)->GetSize())) size = remaining_size;
+  plan.AddRange(*file, offset, size);
+  return size;
+}
+
 void RemoveBlobs(StoreContext& context, std::span<const BlobKey> keys) {
   context.RequireOk(context.packs->Remove(keys));
   std::set<GroupInstance> changed_directories;

@@ -6,6 +6,7 @@
 
 #include "store/blob/blob_file.h"
 #include "store/disk/store_context.h"
+#include "store/files/read_plan.h"
 
 namespace kaskade {
 
@@ -21,5 +22,8 @@ Status VerifyBlobRange(const StoreContext& context, BlobKey key, uint64_t size, 
 
 // Deletes those of `keys` that exist, durably.
 void RemoveBlobs(StoreContext& context, std::span<const BlobKey> keys);
+
+// Adds the blob's range to `plan`, with its checksums if it reaches them. Returns the bytes that it has added.
+uint64_t PlanBlobRead(const StoreContext& context, BlobKey key, uint64_t offset, uint64_t size, ReadPlan& plan);
 
 }  // namespace kaskade

@@ -202,6 +202,7 @@ class CrashFixture : public StoreFixture {
       ASSERT_LT(step, 5000) << "the journal does not reuse segments";
       workload.Mutate();
       states_.push_back(workload.DescribeModel());
+      for (std::string& line : workload.TakePackedBlobLines()) packed_blob_lines_.emplace(step, std::move(line));
       if (workload.Draw(3) == 0) store_.Poll();
       if (workload.Draw(20) == 0) store_.SkipTime(3s);
       if (workload.Draw(20) == 0) {
@@ -230,6 +231,17 @@ class CrashFixture : public StoreFixture {
     return {};
   }
 
+  // A packed blob becomes durable without a sync of the journal, so those of later steps may be there too.
+  bool IsStateAllowed(std::string state, size_t durable_step) const {
+    for (size_t step = states_.size(); step-- > durable_step;) {
+      if (state == states_[step]) return true;
+      const auto blob = packed_blob_lines_.find(step);
+      const size_t position = blob != packed_blob_lines_.end() ? state.find(blob->second) : std::string::npos;
+      if (position != std::string::npos) state.erase(position, blob->second.size());
+    }
+    return false;
+  }
+
   // Closes the store, and checks that each image recovers one of `states_`, at or after its durable step.
   testing::AssertionResult RecoverImages() {
     store_.Close();
@@ -243,8 +255,7 @@ class CrashFixture : public StoreFixture {
       Reopen();
       if (was_created && store_->GetIdentity().store_id != store_id_) return failure << " has a new store ID";
       const std::string state = DescribeStore(*store_);
-      const auto allowed_states = std::span(states_).subspan(image.durable_step);
-      if (std::ranges::find(allowed_states, state) == allowed_states.end()) return failure << " holds\n" << state;
+      if (!IsStateAllowed(state, image.durable_step)) return failure << " holds\n" << state;
       if (VerifyPayloads(store_) != 0) return failure << " has damaged payloads";
       store_.Close();
       fs::remove_all(image.directory);
@@ -255,6 +266,7 @@ class CrashFixture : public StoreFixture {
   std::shared_ptr<CrashingFileSystem> file_system_;
   uint64_t store_id_ = 0;
   std::vector<std::string> states_;
+  std::map<size_t, std::string> packed_blob_lines_;  // By step.
 };
 
 class CrashTest : public CrashFixture, public testing::WithParamInterface<uint64_t> {};
@@ -264,11 +276,14 @@ TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
   SCOPED_TRACE(seed);
   UseCrashingFileSystem(seed);
   if (GetParam() % 2 == 1) options_.prewrite_bytes = 3 << 10;
+  options_.segment_bytes = 4 << 10;
+  if (GetParam() == 2) UseFrequentSorts();
   RunWorkload(seed);
+  EXPECT_EQ(HasSortedSegment(), GetParam() == 2);
   EXPECT_TRUE(RecoverImages());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CrashTest, testing::Values(0, 1));
+INSTANTIATE_TEST_SUITE_P(Seeds, CrashTest, testing::Values(0, 1, 2));
 
 // Shows that CrashTest would notice a missing sync of the index.
 class OmittedSyncTest : public CrashFixture, public testing::WithParamInterface<const char*> {};

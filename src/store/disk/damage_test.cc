@@ -134,7 +134,8 @@ TEST_F(DamageTest, FinishedScrubCoversTheRecordsOfItsStartAcrossARestart) {
   store_.SkipTime(options_.scrub_interval);
   ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetScrubbedIndex(0) != 0; }));
   EXPECT_EQ(store_->GetScrubProgress().pass_count, 1);
-  EXPECT_GE(store_->GetScrubProgress().read_bytes, 8 * 4096);
+  EXPECT_GE(store_->GetScrubProgress().read_bytes,
+            store_->Lookup(0, store_->ScanByIndex(0, 0, 1).at(0).key)->record.size * 8);
   EXPECT_FALSE(store_->GetScrubProgress().finished_fraction);
   WriteSyncedPuts(9, 10);
   Reopen();

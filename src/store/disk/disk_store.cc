@@ -21,8 +21,8 @@
 #include "store/scrub/index_scrubber.h"
 #include "store/scrub/payload_restorer.h"
 #include "store/scrub/scrubber.h"
-#include "store/scrub/segment_scrubber.h"
 #include "store/space/garbage_collector.h"
+#include "store/space/segment_sorter.h"
 #include "store/space/space_monitor.h"
 #include "store/space/spare_reclaimer.h"
 #include "store/space/survivor_converter.h"
@@ -305,6 +305,11 @@ class JournaledStore final : public DiskStore {
     prefetcher_.LoadRecord(group, key, std::move(done), Prefetcher::Use::kOnlyInCallback);
   }
 
+  void PrefetchForRead(GroupId group, std::string_view key, std::function<void()> done) override {
+    flush_.has_new_calls = true;
+    prefetcher_.LoadRecordWithPayload(group, key, std::move(done));
+  }
+
   void PrefetchForInstall(GroupId group, std::span<const ObjectRecord> records, std::function<void()> done) override {
     prefetcher_.LoadPredecessors(group, records, std::move(done));
   }
@@ -366,7 +371,11 @@ class JournaledStore final : public DiskStore {
   void ReadPackedPayloads(GroupId group, std::vector<ObjectReference> objects,
                           std::function<void(PackedPayloads)> done) override {
     flush_.has_new_calls = true;
-    ReadPayloadBatch(state_, prefetcher_, group, std::move(objects), std::move(done));
+    ReadPayloadBatch(state_, prefetcher_, rebuild_reader_, group, std::move(objects), std::move(done));
+  }
+
+  void PrefetchBlobForRebuild(GroupId group, RequestId blob, uint64_t offset, std::function<void()> done) override {
+    rebuild_reader_.PrefetchBlob(group, blob, offset, std::move(done));
   }
 
   void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) override {
@@ -413,17 +422,28 @@ class JournaledStore final : public DiskStore {
   void PollBackgroundWork(TimePoint now) {
     context_.has_background_event = false;
     space_.Poll(now);
-    flush_.background_deadline =
-        std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now),
-                  scrubber_.Poll(now), index_scrubber_.Poll(now), header_scrubber_.Poll(now),
-                  segment_scrubber_.Poll(now), survivor_converter_.Poll(now), auditor_.Poll(now),
-                  restorer_.Poll(now, space_.state()), PollCheckpointer(now)});
+    flush_.background_deadline = std::min(
+        {blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now), sorter_.Poll(now),
+         scrubber_.Poll(now), index_scrubber_.Poll(now), header_scrubber_.Poll(now), survivor_converter_.Poll(now),
+         auditor_.Poll(now), restorer_.Poll(now, space_.state()), PollCheckpointer(now)});
     const bool is_idle = checkpointer_.IsIdle() && compactor_.IsIdle() && collector_.IsIdle();
     flush_.background_deadline = std::min(flush_.background_deadline, space_.ReportBackgroundWork(now, is_idle));
+    if (context_.IsAgingRequested()) AgeStore(now);
     ThrottleWrites();
     flush_.next_time = now + kMaxPollInterval;
     flush_.next_sequence = state_.sequence + std::min(kMaxUnpolledOperations, context_.options.checkpoint_records / 8);
     flush_.next_segment_bytes = state_.segments.total_bytes() + space_.reserve_bytes() / 16;
+  }
+
+  // Follows the sorter's Poll.
+  void AgeStore(TimePoint now) {
+    flush_.background_deadline = std::min(flush_.background_deadline, now + kPurgeInterval);
+    if (!std::exchange(is_aging_, true)) return state_.journal->SealSegment();
+    if (!sorter_.IsIdle() || state_.journal->unwritten_bytes() != 0) return;
+    if (state_.totals.change_count != 0) checkpointer_.Request(now);
+    if (checkpointer_.IsIdle() && compactor_.IsIdle() && collector_.IsIdle()) {
+      context_.options.fault_switches->ages_store = is_aging_ = false;
+    }
   }
 
   TimePoint PollCheckpointer(TimePoint now) {
@@ -486,6 +506,7 @@ class JournaledStore final : public DiskStore {
   FlushSchedule flush_;
   bool has_sync_request_ = false;
   bool is_raising_format_ = false;
+  bool is_aging_ = false;
   StoreIdentity identity_;
   uint64_t previous_boot_nonce_ = 0;
   StoreContext context_;
@@ -494,15 +515,16 @@ class JournaledStore final : public DiskStore {
   BlobStore blobs_{state_, space_};
   PayloadReader payload_reader_{state_};
   Prefetcher prefetcher_{state_};
+  RebuildReader rebuild_reader_{state_};
   Checkpointer checkpointer_{state_, this};
   FileAuditor auditor_{state_, prefetcher_, checkpointer_};
   SpareReclaimer reclaimer_{context_, space_};
   IndexCompactor compactor_{state_, space_};
   GarbageCollector collector_{state_, prefetcher_, checkpointer_, compactor_, space_};
-  Scrubber scrubber_{state_, checkpointer_, blobs_};
+  SegmentSorter sorter_{state_, collector_, space_};
+  Scrubber scrubber_{state_, checkpointer_, prefetcher_, blobs_};
   IndexScrubber index_scrubber_{state_.index.directory(), space_};
   HeaderScrubber header_scrubber_{state_};
-  SegmentScrubber segment_scrubber_{state_};
   SurvivorConverter survivor_converter_{state_, space_};
   PayloadRestorer restorer_{state_, prefetcher_, blobs_};
   std::vector<StoredGroup> recovered_groups_;

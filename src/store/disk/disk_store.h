@@ -61,9 +61,11 @@ struct DiskStoreOptions {
   size_t max_staged_blobs = 8192;        // A further incomplete blob replaces the one that has been idle longest.
   Duration scrub_period = 168h;          // A scrub pass is paced to end within this time.
   uint64_t scrub_bytes_per_second = uint64_t{4} << 20;  // The lowest rate of a pass.
-  Duration scrub_interval = 10min;          // From the end of one scrub pass, or from Open, to the next pass.
-  Duration blob_retention = 10s;            // How long the blob of a replaced record stays readable.
-  std::shared_ptr<FileSystem> file_system;  // Null means the operating system's.
+  Duration scrub_interval = 10min;  // From the end of one scrub pass, or from Open, to the next pass.
+  Duration sort_delay = 10min;      // A segment is sorted once it is one to two times as old. A start resets its age.
+  uint64_t sort_window_bytes = uint64_t{512} << 20;  // The segments that are sorted together; 0 sorts none.
+  Duration blob_retention = 10s;                     // How long the blob of a replaced record stays readable.
+  std::shared_ptr<FileSystem> file_system;           // Null means the operating system's.
 };
 
 struct ScrubProgress {

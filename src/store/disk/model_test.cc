@@ -14,6 +14,8 @@ TEST_P(ModelTest, MatchesReferenceModel) {
   if (seed % 4 == 2) options_.checkpoint_records = 300;
   if (seed % 4 == 3) UseParentDirectory(testing::TempDir());  // A file system on which reads may wait.
   options_.compresses_index = seed % 8 >= 4;
+  if (GetParam() >= 8) UseFrequentSorts();
+  if (GetParam() >= 8) UseParentDirectory(testing::TempDir());
   Reopen();
   const uint64_t store_id = store_->GetIdentity().store_id;
   RandomWorkload workload(store_, seed);
@@ -31,9 +33,10 @@ TEST_P(ModelTest, MatchesReferenceModel) {
     ASSERT_EQ(VerifyPayloads(store_), 0);
   }
   EXPECT_EQ(store_->GetIdentity().store_id, store_id);
+  EXPECT_EQ(HasSortedSegment(), GetParam() >= 8);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range<uint64_t>(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range<uint64_t>(0, 10));
 
 }  // namespace
 }  // namespace kaskade

@@ -170,9 +170,10 @@ class Recovery {
     SegmentId last_journal_segment = GetSegment(std::max(end_, mark.end));
     for (const SegmentId id : segment_ids_) {
       const bool is_survivor = id >= kFirstSurvivorSegment;
-      if (id < (is_survivor ? checkpoint.next_survivor_segment : GetSegment(checkpoint.journal_end))) continue;
+      const SegmentId number = is_survivor ? id & ~kSortedSegmentFlag : id;
+      if (number < (is_survivor ? checkpoint.next_survivor_segment : GetSegment(checkpoint.journal_end))) continue;
       if (is_survivor) {
-        state_.next_survivor_segment = id + 1;
+        state_.next_survivor_segment = std::max(state_.next_survivor_segment, number + 1);
       } else {
         last_journal_segment = std::max(last_journal_segment, id);
       }

@@ -42,6 +42,7 @@ class StoreContext {
     });
   }
 
+  bool IsAgingRequested() const { return options.fault_switches && options.fault_switches->ages_store; }
   // Sleeps for the injected sync delay.
   void DelaySync() const;
 

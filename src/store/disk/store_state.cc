@@ -23,6 +23,15 @@ std::vector<RecordPointer> CreateSideRecords(const Extension<std::vector<std::st
   return records;
 }
 
+uint64_t GetChargedBytes(const CachedRecord& record) {
+  return kaskade::GetChargedBytes(record.location,
+                                  {.encoded = record.encoded(), .key = record.key(), .size = record.inline_size});
+}
+
+uint64_t GetChargedBytes(const UnclaimedPayload& payload) {
+  return kaskade::GetChargedBytes(payload.location, {.encoded = payload.key, .key = payload.key, .size = payload.size});
+}
+
 void TrimResults(GroupStorage& group, LogIndex through_index) {
   std::erase_if(group.header.result_chunks, [&](ResultChunk& chunk) {
     chunk.trimmed_through = std::max(chunk.trimmed_through, through_index);
@@ -171,6 +180,7 @@ void StoreState::Execute(const JournalOperation& operation) {
     case OperationKind::kSurvivorWithoutChecksum:
     case OperationKind::kSurvivor:
     case OperationKind::kCommittedSurvivor:
+    case OperationKind::kSurvivorWithRecord:
       break;
   }
   FailCheck("the operation belongs in the journal", __FILE__, __LINE__);
@@ -339,22 +349,22 @@ void StoreState::ReleaseBlob(GroupStorage& group, RequestId blob, std::optional<
 }
 
 void StoreState::AddLiveBytes(const CachedRecord& record) {
-  segments.AddLiveBytes(GetSegment(record.location), GetChargedBytes(record.key().size(), record.inline_size));
+  segments.AddLiveBytes(GetSegment(record.location), GetChargedBytes(record));
 }
 
 void StoreState::RemoveLiveBytes(const CachedRecord& record) {
-  segments.RemoveLiveBytes(GetSegment(record.location), GetChargedBytes(record.key().size(), record.inline_size));
+  segments.RemoveLiveBytes(GetSegment(record.location), GetChargedBytes(record));
 }
 
 void StoreState::AddLiveBytes(const UnclaimedPayload& payload) {
-  const uint64_t bytes = GetChargedBytes(payload.key.size(), payload.size);
+  const uint64_t bytes = GetChargedBytes(payload);
   segments.AddLiveBytes(GetSegment(payload.location), bytes);
   unclaimed_bytes[GetSegment(payload.location)] += bytes;
 }
 
 void StoreState::RemoveLiveBytes(const UnclaimedPayload& payload) {
   const SegmentId segment = GetSegment(payload.location);
-  const uint64_t bytes = GetChargedBytes(payload.key.size(), payload.size);
+  const uint64_t bytes = GetChargedBytes(payload);
   segments.RemoveLiveBytes(segment, bytes);
   unclaimed_bytes.at(segment) -= bytes;
   if (unclaimed_bytes.at(segment) == 0) unclaimed_bytes.erase(segment);

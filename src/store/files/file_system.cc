@@ -179,7 +179,10 @@ Result<Bytes> File::ReadBytes(uint64_t offset, size_t size) const {
 
 bool File::ReadIfCached(uint64_t offset, std::span<char> output) const {
   ModeledDevice* const device = ModeledDevice::GetInstance();
-  if (device != nullptr && !device->IsCached(descriptor(), offset, output.size())) return false;
+  if (device != nullptr && !device->IsCached(descriptor(), offset, output.size())) {
+    device->StartReadahead(descriptor(), offset, output.size());  // As Linux does since 5.9.
+    return false;
+  }
   const iovec vector{output.data(), output.size()};
   const int flags = device != nullptr ? 0 : RWF_NOWAIT;
   const auto read = [&] { return ::preadv2(descriptor(), &vector, 1, static_cast<off_t>(offset), flags); };

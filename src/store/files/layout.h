@@ -15,6 +15,10 @@ namespace kaskade {
 // Journal segments count from 1. Segments written by garbage collection count from kFirstSurvivorSegment.
 using SegmentId = uint32_t;
 inline constexpr SegmentId kFirstSurvivorSegment = SegmentId{1} << 31;
+// A sorted segment is a survivor segment that takes its number from the same counter, and adds this flag.
+inline constexpr SegmentId kSortedSegmentFlag = SegmentId{1} << 30;
+inline constexpr SegmentId kFirstSortedSegment = kFirstSurvivorSegment | kSortedSegmentFlag;
+constexpr bool IsSortedSegment(SegmentId id) { return id >= kFirstSortedSegment; }
 
 // A segment ID in the high half and a byte offset in the low half. 0 means none.
 using Location = uint64_t;

@@ -46,6 +46,7 @@ class ModeledDeviceTest : public StoreFixture {
 TEST_F(ModeledDeviceTest, ReadsEachPageOnceUntilItIsEvicted) {
   EXPECT_FALSE(IsInMemory(root_));
   EXPECT_FALSE(file_->ReadIfCached(4090, buffer_));
+  EXPECT_EQ(counters_.read_count, 1);
   ASSERT_TRUE(file_->Read(4090, buffer_).ok());
   EXPECT_TRUE(file_->ReadIfCached(4090, buffer_));
   ASSERT_TRUE(file_->Read(0, buffer_).ok());

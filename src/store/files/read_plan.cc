@@ -52,7 +52,8 @@ void ReadPlan::Load() {
       if (!is_near && next - oldest >= 2) break;
       next->file->StartReadahead(next->offset, next->end - next->offset);
     }
-    std::ignore = oldest->file->LoadIntoCache(oldest->end - 1, 1);
+    const uint64_t end = std::min(oldest->end, oldest->file->GetSize());
+    if (end > oldest->offset) std::ignore = oldest->file->LoadIntoCache(end - 1, 1);
   }
 }
 

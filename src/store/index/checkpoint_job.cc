@@ -41,7 +41,7 @@ std::vector<KeyChange> CollectKeyChanges(const ChangeList& changes) {
 
 void CountDeadPayload(const IndexedRecord& indexed, CheckpointJob& job) {
   if (indexed.location == 0) return;
-  job.dead_bytes[GetSegment(indexed.location)] += GetChargedBytes(indexed.record.key.size(), indexed.record.size);
+  job.dead_bytes[GetSegment(indexed.location)] += GetChargedBytes(indexed.location, indexed.record);
 }
 
 void ResolvePredecessors(const RecordIndex& index, GroupInstance instance, std::vector<KeyChange>& changes,

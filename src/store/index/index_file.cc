@@ -28,8 +28,9 @@ size_t CountSharedBytes(std::string_view left, std::string_view right) {
   return std::ranges::mismatch(left, right).in1 - left.begin();
 }
 
-std::string_view ViewBytes(const std::vector<uint32_t>& numbers) {
-  return {reinterpret_cast<const char*>(numbers.data()), numbers.size() * sizeof(uint32_t)};
+template <typename T>
+std::string_view ViewBytes(const std::vector<T>& elements) {
+  return {reinterpret_cast<const char*>(elements.data()), elements.size() * sizeof(T)};
 }
 
 std::string_view ViewBytes(std::span<char> bytes) { return {bytes.data(), bytes.size()}; }
@@ -66,11 +67,16 @@ Result<std::shared_ptr<const IndexFile>> IndexFile::Open(const std::filesystem::
   if (!status.ok()) ReadWithParity(**file, info.GetContentBytes(), info.data_bytes, bytes);
   std::vector<uint32_t> tables(size_t{info.block_count} + 1 + info.slot_count);
   const size_t table_bytes = bytes.copy(reinterpret_cast<char*>(tables.data()), ViewBytes(tables).size());
-  std::optional<IndexFileDirectory> directory = Decode<IndexFileDirectory>(std::string_view(bytes).substr(table_bytes));
-  if (!directory || (!status.ok() && !is_valid())) {
+  Decoder decoder(std::string_view(bytes).substr(table_bytes));
+  IndexFileDirectory directory;
+  decoder.Read(directory);
+  std::vector<PayloadLocator> locators(decoder.remaining().empty() ? 0 : info.slot_count);
+  decoder.remaining().copy(reinterpret_cast<char*>(locators.data()), ViewBytes(locators).size());
+  if (!decoder.ok() || decoder.remaining().size() != ViewBytes(locators).size() || (!status.ok() && !is_valid())) {
     return MakeError(StatusCode::kCorrupted, "the tables of {} have a wrong checksum", path.string());
   }
-  auto opened = std::make_shared<const IndexFile>(*file, info, std::move(tables), std::move(*directory));
+  auto opened =
+      std::make_shared<const IndexFile>(*file, info, std::move(tables), std::move(directory), std::move(locators));
   opened->needs_rewrite_ = !status.ok() || (!opened->lacks_parity() && (*file)->GetSize() != info.GetFileBytes());
   return opened;
 }
@@ -111,7 +117,7 @@ Status IndexFile::Scrub(FileSystem& file_system, bool adds_parity) const {
   std::string content;
   KASKADE_RETURN_IF_ERROR(ReadBlocks(0, info_.block_count, DiskWait::kAllowed, content));
   ParityEncoder parity;
-  parity.Add(content.append(ViewBytes(tables_)).append(Encode(directory_)));
+  parity.Add(content.append(ViewBytes(tables_)).append(Encode(directory_)).append(ViewBytes(locators_)));
   const std::filesystem::path& path = file_->path();
   const bool omits_parity = lacks_parity_ && !adds_parity;
   if (!omits_parity) content.append(parity.Finish());
@@ -148,6 +154,15 @@ Result<bool> IndexFile::Find(std::string_view key, uint64_t hash, DiskWait wait,
     return found.ok() && !*found;
   });
   return found;
+}
+
+std::optional<PayloadLocator> IndexFile::FindLocator(uint64_t hash) const {
+  std::optional<PayloadLocator> locator;
+  VisitMatchingSlots(hash, [&](size_t offset, uint32_t /*block*/) {
+    locator = locators_.empty() ? PayloadLocator() : locators_[offset - info_.block_count - 1];
+    return false;
+  });
+  return locator;
 }
 
 void IndexFile::PlanLookup(uint64_t hash, ReadPlan& plan) const {
@@ -221,7 +236,10 @@ Status IndexFileWriter::Add(std::string_view key, IndexValue value, std::optiona
   }
   Encoder(buffer_).Write(BlockEntry{shared_size, key.substr(shared_size), value});
   last_key = key;
-  if (hash) hashed_keys_.push_back({static_cast<uint32_t>(*hash >> 32), MakeSlot(*hash, block)});
+  if (hash) {
+    hashed_keys_.push_back({static_cast<uint32_t>(*hash >> 32), MakeSlot(*hash, block),
+                            value ? PayloadLocator::FromEntry(key, *value) : PayloadLocator()});
+  }
   if (GetDataBytes() - block_offsets_.back() < (compresses_ ? kMinBlockBytesToCompress : kMinBlockBytes)) return {};
   SealBlock();
   if (buffer_.size() < kWriteBytes) return {};
@@ -248,23 +266,27 @@ Result<std::shared_ptr<const IndexFile>> IndexFileWriter::Finish(bool adds_parit
   IndexFileInfo info{.id = id_,
                      .data_bytes = block_offsets_.back(),
                      .block_count = static_cast<uint32_t>(block_offsets_.size() - 1),
-                     .slot_count = static_cast<uint32_t>(hashed_keys_.size() * 5 / 4 + 1),
-                     .directory_bytes = static_cast<uint32_t>(directory.size())};
+                     .slot_count = static_cast<uint32_t>(hashed_keys_.size() * 5 / 4 + 1)};
+  std::vector<PayloadLocator> locators;
   std::vector<uint32_t> tables(block_offsets_.size() + info.slot_count);
   const std::span<uint32_t> slots(std::ranges::copy(block_offsets_, tables.begin()).out, tables.end());
   for (const HashedKey& key : hashed_keys_) {
     size_t position = MapHashToSlot(key.position, slots.size());
     while (slots[position] != 0) position = position + 1 < slots.size() ? position + 1 : 0;
     slots[position] = key.slot;
+    if (key.locator.IsEmpty()) continue;
+    locators.resize(slots.size());
+    locators[position] = key.locator;
   }
-  info.table_crc32c = ComputeCrc32c(directory, ComputeCrc32c(ViewBytes(tables)));
-  std::vector<std::string_view> parts = {buffer_, ViewBytes(tables), directory};
+  info.directory_bytes = static_cast<uint32_t>(directory.size() + ViewBytes(locators).size());
+  info.table_crc32c = ComputeCrc32c(ViewBytes(locators), ComputeCrc32c(directory, ComputeCrc32c(ViewBytes(tables))));
+  std::vector<std::string_view> parts = {buffer_, ViewBytes(tables), directory, ViewBytes(locators)};
   for (const std::string_view part : parts) parity_.Add(part);
   const std::string trailer = parity_.Finish();
   if (adds_parity) parts.emplace_back(trailer);
   KASKADE_RETURN_IF_ERROR(file_system_.Write(*file_, written_bytes_, parts));
   KASKADE_RETURN_IF_ERROR(file_system_.Sync(*file_));
-  return std::make_shared<const IndexFile>(file_, info, std::move(tables), std::move(directory_));
+  return std::make_shared<const IndexFile>(file_, info, std::move(tables), std::move(directory_), std::move(locators));
 }
 
 }  // namespace kaskade

@@ -16,6 +16,7 @@
 #include "store/files/read_plan.h"
 #include "store/index/index_block.h"
 #include "store/index/parity.h"
+#include "store/index/payload_locator.h"
 
 namespace kaskade {
 
@@ -25,8 +26,8 @@ struct IndexFileInfo {
   uint32_t data_bytes = 0;
   uint32_t block_count = 0;
   uint32_t slot_count = 0;
-  uint32_t directory_bytes = 0;
-  uint32_t table_crc32c = 0;  // Of all that follows the blocks.
+  uint32_t directory_bytes = 0;  // With the locators.
+  uint32_t table_crc32c = 0;     // Of all that follows the blocks.
 
   // Without the parity.
   uint64_t GetContentBytes() const {
@@ -47,24 +48,28 @@ Result<std::shared_ptr<File>> WriteTemporaryFile(FileSystem& file_system, const 
 // Whether a read may wait for the disk. One that may not yields kUnavailable instead.
 enum class DiskWait : bool { kForbidden, kAllowed };
 
-// Keeps its tables in memory: 5 bytes for each hashed key, and 1% of the blocks' size. Reads reconstruct damaged
-// bytes from the parity, and yield kCorrupted if they cannot. Thread-safe.
+// Keeps its tables in memory: 5 bytes for each hashed key, or 20 with locators, and 1% of the blocks' size. Reads
+// reconstruct damaged bytes from the parity, and yield kCorrupted if they cannot. Thread-safe.
 class IndexFile {
  public:
   static constexpr uint32_t kBlocksPerSeekKey = 16;
 
   static Result<std::shared_ptr<const IndexFile>> Open(const std::filesystem::path& path, const IndexFileInfo& info);
-  IndexFile(std::shared_ptr<File> file, IndexFileInfo info, std::vector<uint32_t> tables, IndexFileDirectory directory)
+  IndexFile(std::shared_ptr<File> file, IndexFileInfo info, std::vector<uint32_t> tables, IndexFileDirectory directory,
+            std::vector<PayloadLocator> locators)
       : file_(std::move(file)),
         info_(info),
         tables_(std::move(tables)),
         directory_(std::move(directory)),
+        locators_(std::move(locators)),
         lacks_parity_(file_->GetSize() == info_.GetContentBytes()) {}
 
   // Starts to load the memory that Find reads first.
   void PrefetchSlot(uint64_t hash) const { PrefetchBytes(&tables_[GetSlotOffset(hash)], kTypicalProbeBytes); }
   // Returns whether the file has an entry for `key`, which was added with `hash`. `value` then refers to `buffer`.
   Result<bool> Find(std::string_view key, uint64_t hash, DiskWait wait, std::string& buffer, IndexValue& value) const;
+  // Returns the locator, which may be empty, of the first entry that Find would compare, or nothing if there is none.
+  std::optional<PayloadLocator> FindLocator(uint64_t hash) const;
   // Adds the blocks that Find may read.
   void PlanLookup(uint64_t hash, ReadPlan& plan) const;
 
@@ -106,6 +111,7 @@ class IndexFile {
   const IndexFileInfo info_;
   const std::vector<uint32_t> tables_;  // The offsets of the blocks and of their end, then the hash table's slots.
   const IndexFileDirectory directory_;
+  const std::vector<PayloadLocator> locators_;  // One for each slot, or none if all would be empty.
   mutable std::atomic<bool> lacks_parity_;
   mutable std::atomic<bool> needs_rewrite_ = false;
 };
@@ -152,6 +158,7 @@ class IndexFileWriter {
   struct HashedKey {
     uint32_t position = 0;
     uint32_t slot = 0;
+    PayloadLocator locator;
   };
 
   uint64_t GetDataBytes() const { return written_bytes_ + buffer_.size(); }

@@ -16,21 +16,61 @@ void Prefetcher::LoadRecord(GroupId group_id, std::string_view key, std::functio
   if (group == nullptr || group->records.IsCached(key)) return done();
   const GroupInstance instance = group->header.instance;
   if (RecordPointer record = ReadIndexedRecord(state_.index, instance, key, DiskWait::kForbidden)) {
-    if (use == Use::kAnyTime || ShouldAdmitRecord()) {
-      group->records.AddFromIndex(std::move(record));
-    } else {
-      state_.totals.transient_instance = instance;
-      state_.totals.transient_record = std::move(record);
-    }
-    done();
-    state_.totals.transient_record = nullptr;
-    return;
+    return RunWithRecord(*group, std::move(record), done, use);
   }
+  ReadInBackground(
+      *group, [this, instance, key = std::string(key)] { return ReadIndexedRecord(state_.index, instance, key); },
+      std::move(done));
+}
+
+void Prefetcher::LoadRecordWithPayload(GroupId group_id, std::string_view key, std::function<void()> done) {
+  GroupStorage* group = state_.FindGroup(group_id);
+  if (group == nullptr || group->records.IsCached(key)) return done();
+  const GroupInstance instance = group->header.instance;
+  if (state_.context.is_in_memory || state_.segments.sorted_count() == 0) {
+    return LoadRecord(group_id, key, std::move(done), Use::kOnlyInCallback);
+  }
+  std::string index_key = MakeIndexKey(instance, IndexKeySpace::kByKey, key);
+  const PayloadLocator locator = state_.index.FindLocator(index_key);
+  const auto file =
+      locator.IsEmpty() ? Status(StatusCode::kNotFound, {}) : state_.segments.GetFile(locator.GetSegmentId());
+  if (!file.ok()) return LoadRecord(group_id, key, std::move(done), Use::kOnlyInCallback);
+
+  const uint64_t end = std::min(locator.GetEndOffset(), state_.segments.segments().at(locator.GetSegmentId()).size);
+  const size_t size = SubtractOrZero(end, locator.GetStartOffset());
+  buffer_.resize(std::max(buffer_.size(), size));
+  if ((*file)->ReadIfCached(locator.GetStartOffset(), {buffer_.data(), size})) {
+    RecordPointer record = locator.ParseRecord(index_key, {buffer_.data(), size});
+    return record ? RunWithRecord(*group, std::move(record), done, Use::kOnlyInCallback)
+                  : LoadRecord(group_id, key, std::move(done), Use::kOnlyInCallback);
+  }
+  ReadInBackground(
+      *group,
+      [this, instance, locator, size, file = *file, index_key = std::move(index_key), key = std::string(key)] {
+        const Result<Bytes> bytes = file->ReadBytes(locator.GetStartOffset(), size);
+        RecordPointer record = bytes.ok() ? locator.ParseRecord(index_key, bytes->view()) : nullptr;
+        return record ? record : ReadIndexedRecord(state_.index, instance, key);
+      },
+      std::move(done));
+}
+
+void Prefetcher::RunWithRecord(GroupStorage& group, RecordPointer record, const std::function<void()>& done, Use use) {
+  if (use == Use::kAnyTime || ShouldAdmitRecord()) {
+    group.records.AddFromIndex(std::move(record));
+  } else {
+    state_.totals.transient_instance = group.header.instance;
+    state_.totals.transient_record = std::move(record);
+  }
+  done();
+  state_.totals.transient_record = nullptr;
+}
+
+void Prefetcher::ReadInBackground(const GroupStorage& group, std::function<RecordPointer()> read,
+                                  std::function<void()> done) {
   state_.context.RunInBackground(
-      state_.context.readers,
-      [this, instance, key = std::string(key)] { return ReadIndexedRecord(state_.index, instance, key); },
-      [this, group_id, instance, generation = state_.totals.committed_generation,
-       done = std::move(done)](RecordPointer record) mutable {
+      state_.context.readers, std::move(read),
+      [this, group_id = group.header.id, instance = group.header.instance,
+       generation = state_.totals.committed_generation, done = std::move(done)](RecordPointer record) mutable {
         GroupStorage* current = state_.FindGroup(group_id, instance);
         // After a checkpoint the record may be stale: a newer version may have been written, committed and evicted.
         if (generation != state_.totals.committed_generation || current == nullptr) {

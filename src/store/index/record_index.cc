@@ -25,6 +25,16 @@ Result<IndexValue> RecordIndex::Get(std::string_view key, DiskWait wait, std::st
   return value;
 }
 
+PayloadLocator RecordIndex::FindLocator(std::string_view key) const {
+  if (IsRecordKeyOf(key, hidden_instances_)) return {};
+  const std::shared_ptr<const IndexVersion> version = directory_.GetVersion();
+  const uint64_t hash = directory_.HashIndexKey(key);
+  for (const IndexFile* file : version->ListCandidateFiles(key, hash)) {
+    if (const std::optional<PayloadLocator> locator = file->FindLocator(hash)) return *locator;
+  }
+  return {};
+}
+
 void RecordIndex::PlanLookup(std::string_view key, ReadPlan& plan) const {
   const std::shared_ptr<const IndexVersion> version = directory_.GetVersion();
   const uint64_t hash = directory_.HashIndexKey(key);

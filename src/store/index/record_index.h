@@ -27,6 +27,8 @@ class RecordIndex {
   Result<std::string> TryGet(std::string_view key) const;
   // The value refers to `buffer`. The only error is the kUnavailable of `wait`.
   Result<IndexValue> Get(std::string_view key, DiskWait wait, std::string& buffer) const;
+  // Reads nothing. The result is empty, or that of the entry that Get would return, or rarely of another key's entry.
+  PayloadLocator FindLocator(std::string_view key) const;
   // Adds the blocks that Get may read.
   void PlanLookup(std::string_view key, ReadPlan& plan) const;
 

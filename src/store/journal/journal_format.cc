@@ -49,6 +49,8 @@ bool VisitStoredFields(JournalOperation& operation, const Visitor& visit) {
     case OperationKind::kSurvivor:
     case OperationKind::kCommittedSurvivor:
       return visit_all(operation.index, operation.data, operation.payload_size, operation.payload_crc32c);
+    case OperationKind::kSurvivorWithRecord:
+      return visit_all(operation.survivor_record, operation.payload_size);
   }
   return false;
 }
@@ -70,6 +72,16 @@ uint32_t ComputeHeaderCrc(const BatchHeader& header, uint64_t salt, Location sta
 
 bool IsValidHeader(const BatchHeader& header, uint64_t salt, Location start) {
   return header.magic == BatchHeader::kMagic && header.header_crc == ComputeHeaderCrc(header, salt, start);
+}
+
+// Sets the fields that the other kinds of survivor store. Returns false if the record is invalid.
+bool ExpandSurvivorRecord(JournalOperation& operation) {
+  const auto record = RecordView::Parse(operation.survivor_record);
+  if (!record || record->size != operation.payload_size) return false;
+  operation.data = record->key;
+  operation.index = record->position.index;
+  operation.payload_crc32c = record->crc32c;
+  return true;
 }
 
 bool HasValidData(const JournalOperation& operation) {
@@ -133,6 +145,7 @@ std::optional<std::vector<JournalOperation>> ParseOperations(const BatchHeader& 
       }
     });
     if (!known || !decoder.ok() || !HasValidData(operation)) return std::nullopt;
+    if (operation.kind == OperationKind::kSurvivorWithRecord && !ExpandSurvivorRecord(operation)) return std::nullopt;
     if (operation.payload_size != 0) operation.location = start + sizeof(BatchHeader) + payload_bytes;
     payload_bytes += operation.payload_size;
   }

@@ -35,14 +35,16 @@ enum class OperationKind : uint8_t {
   // Rule S: these two prove a commit to a salvage. They need kCommitProofFormatVersion.
   kApplyAtPosition = 14,
   kCommittedSurvivor = 15,
+  kSurvivorWithRecord = 16,  // Like kCommittedSurvivor, alone in a batch of a sorted segment.
 };
 
 // The union of the fields of all kinds. journal_format.cc lists those that each kind stores.
 struct JournalOperation {
   OperationKind kind = OperationKind::kAppend;
   GroupId group = 0;
-  std::string_view data;  // An encoded record or snapshot, or a key.
-  RequestId request;      // Or a blob ID.
+  std::string_view data;             // An encoded record or snapshot, or a key.
+  std::string_view survivor_record;  // Encoded. Parsing also sets `data`, `index` and `payload_crc32c` from it.
+  RequestId request;                 // Or a blob ID.
   LogIndex index = 0;
   Epoch term = 0;
   uint64_t unix_us = 0;
@@ -63,8 +65,10 @@ struct JournalOperation {
     return kind == OperationKind::kAppend || kind == OperationKind::kSetRecord || kind == OperationKind::kSetTailRecord;
   }
   bool IsSurvivor() const {
-    return kind == OperationKind::kSurvivor || kind == OperationKind::kSurvivorWithoutChecksum ||
-           kind == OperationKind::kCommittedSurvivor;
+    return kind == OperationKind::kSurvivor || kind == OperationKind::kSurvivorWithoutChecksum || IsCommittedSurvivor();
+  }
+  bool IsCommittedSurvivor() const {
+    return kind == OperationKind::kCommittedSurvivor || kind == OperationKind::kSurvivorWithRecord;
   }
   // The record of its payload; of a survivor only the key and the index. Requires: it has a payload.
   RecordView GetPayloadRecord() const {

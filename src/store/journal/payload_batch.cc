@@ -14,7 +14,7 @@ class PayloadBatch : public std::enable_shared_from_this<PayloadBatch> {
 
   void LoadRecords(Prefetcher& prefetcher) {
     for (size_t index = 0; index < objects_.size(); ++index) {
-      prefetcher.LoadRecord(group_, objects_[index].key, [self = shared_from_this(), index] {
+      prefetcher.LoadRecordWithPayload(group_, objects_[index].key, [self = shared_from_this(), index] {
         self->LocatePayload(self->objects_[index], self->sources_[index]);
         self->FinishLoad();
       });
@@ -121,9 +121,17 @@ class PayloadBatch : public std::enable_shared_from_this<PayloadBatch> {
 
 }  // namespace
 
-void ReadPayloadBatch(StoreState& state, Prefetcher& prefetcher, GroupId group, std::vector<ObjectReference> objects,
-                      std::function<void(PackedPayloads)> done) {
-  std::make_shared<PayloadBatch>(state, group, std::move(objects), std::move(done))->LoadRecords(prefetcher);
+void ReadPayloadBatch(StoreState& state, Prefetcher& prefetcher, RebuildReader& rebuild_reader, GroupId group,
+                      std::vector<ObjectReference> objects, std::function<void(PackedPayloads)> done) {
+  const LogIndex first_index = objects.empty() ? 0 : objects.front().position.index;
+  const LogIndex last_index = objects.empty() ? 0 : objects.back().position.index;
+  auto finish = [&rebuild_reader, done = std::move(done)](PackedPayloads packed) {
+    rebuild_reader.CountRequestedBytes(packed.chunk.data.size(), packed.sizes.size());
+    done(std::move(packed));
+  };
+  const auto batch = std::make_shared<PayloadBatch>(state, group, std::move(objects), std::move(finish));
+  rebuild_reader.PrefetchRange(group, first_index, last_index,
+                               [batch, &prefetcher] { batch->LoadRecords(prefetcher); });
 }
 
 }  // namespace kaskade

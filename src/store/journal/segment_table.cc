@@ -9,7 +9,9 @@ namespace kaskade {
 SegmentTable::SegmentTable(const Layout& layout) : layout_(layout), max_open_count_(::sysconf(_SC_OPEN_MAX) / 4) {}
 
 void SegmentTable::Extend(Location end) {
-  Segment& segment = segments_[GetSegment(end)];
+  const auto [found, is_new] = segments_.try_emplace(GetSegment(end));
+  Segment& segment = found->second;
+  if (is_new && IsSortedSegment(GetSegment(end))) ++sorted_count_;
   if (segment.size == 0) segment.birth = written_bytes_;
   const uint64_t new_bytes = GetOffset(end) - std::exchange(segment.size, GetOffset(end));
   total_bytes_ += new_bytes;
@@ -48,6 +50,7 @@ void SegmentTable::MarkDamaged(SegmentId id) {
 std::shared_ptr<File> SegmentTable::Remove(SegmentId id) {
   const Segment segment = std::move(segments_.at(id));
   segments_.erase(id);
+  if (IsSortedSegment(id)) --sorted_count_;
   total_bytes_ -= segment.size;
   live_bytes_ -= segment.live_bytes;
   if (segment.collected) collected_bytes_ -= segment.size;

@@ -7,11 +7,14 @@
 #include "store/disk/arithmetic.h"
 #include "store/files/file_system.h"
 #include "store/files/layout.h"
+#include "store/index/record_view.h"
 
 namespace kaskade {
 
 // What a live payload is charged: an upper bound of its size in a survivor segment, so that those hold no garbage.
-constexpr uint64_t GetChargedBytes(size_t key_size, uint64_t payload_size) { return payload_size + key_size + 20; }
+constexpr uint64_t GetChargedBytes(Location location, const RecordView& record) {
+  return record.size + (IsSortedSegment(GetSegment(location)) ? record.encoded.size() + 51 : record.key.size() + 20);
+}
 
 struct Segment {
   uint64_t size = 0;
@@ -51,6 +54,7 @@ class SegmentTable {
   uint64_t collected_bytes() const { return collected_bytes_; }
   // Of the segments with `has_damaged_batch`.
   size_t damaged_count() const { return damaged_count_; }
+  size_t sorted_count() const { return sorted_count_; }
   uint64_t live_bytes() const { return live_bytes_; }
   // The part of `total_bytes` that takes no space, because the files are absent or too short.
   uint64_t absent_bytes() const { return absent_bytes_; }
@@ -68,6 +72,7 @@ class SegmentTable {
   uint64_t absent_bytes_ = 0;
   uint64_t live_bytes_ = 0;
   size_t damaged_count_ = 0;
+  size_t sorted_count_ = 0;
 };
 
 }  // namespace kaskade

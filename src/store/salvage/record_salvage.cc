@@ -115,7 +115,7 @@ std::vector<RecordPointer> RecordSalvage::CollectRecords(GroupInstance instance)
 // The saved sums include the payloads of the lost entries, which would never count as garbage.
 Status RecordSalvage::CountLiveBytes() {
   const auto add_payload = [&](const RecordView& record, Location location) {
-    state_.segments.AddLiveBytes(GetSegment(location), GetChargedBytes(record.key.size(), record.size));
+    state_.segments.AddLiveBytes(GetSegment(location), GetChargedBytes(location, record));
   };
   std::vector<GroupInstance> instances = state_.checkpointed_deleted_instances;
   for (const auto& [id, group] : state_.groups) {
@@ -328,8 +328,8 @@ bool RecordSalvage::IsRecordLost(const GroupStorage& group, std::string_view key
          lost_keys_.Contains(MakeIndexKey(instance, IndexKeySpace::kByKey, key));
 }
 
-// A survivor has only the key, index and checksum of its record. If that is lost, one without a term or metadata stands
-// in.
+// Outside sorted segments, a survivor has only the key, index and checksum of its record. If that is lost, one without
+// a term or metadata stands in.
 void RecordSalvage::SalvageSurvivor(GroupStorage& group, const JournalOperation& operation, bool may_be_newest) {
   const CachedRecord* current = group.records.Find(operation.data);
   if (current != nullptr && current->index > operation.index) return;
@@ -340,8 +340,9 @@ void RecordSalvage::SalvageSurvivor(GroupStorage& group, const JournalOperation&
                                                  .key = std::string(operation.data),
                                                  .size = operation.payload_size,
                                                  .crc32c = operation.payload_crc32c});
-  SalvageRecord(group, RecordView::ParseTrusted(record), operation.location, may_be_newest,
-                operation.kind == OperationKind::kCommittedSurvivor);
+  const bool has_record = operation.kind == OperationKind::kSurvivorWithRecord;
+  SalvageRecord(group, RecordView::ParseTrusted(has_record ? operation.survivor_record : record), operation.location,
+                may_be_newest, operation.IsCommittedSurvivor());
 }
 
 void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record, Location location, bool may_be_newest,

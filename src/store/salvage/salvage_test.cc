@@ -161,20 +161,26 @@ class SalvageTest : public StoreFixture {
   StoreIdentity identity_;
 };
 
+enum class StoreLayout : uint8_t { kPlain, kCompressedIndex, kSortedSegments };
+
 // A store after random mutations, with several runs, survivor segments and a journal to replay.
-class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInterface<bool> {
+class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInterface<StoreLayout> {
  protected:
   RandomStoreSalvageTest() {
-    options_.compresses_index = GetParam();
+    const bool sorts = GetParam() == StoreLayout::kSortedSegments;
+    options_.compresses_index = GetParam() == StoreLayout::kCompressedIndex;
     options_.checkpoint_records = 60;
     options_.segment_bytes = 8 << 10;
+    if (sorts) UseFrequentSorts();
     Reopen();
     for (int step = 0; step < 600; ++step) {
       workload_.Mutate();
       const std::string state = workload_.DescribeModel(false);
       for (GroupId group = 0; group < kWorkloadGroupCount; ++group) histories_[group].Add(SelectGroup(state, group));
       if (step % 5 == 0) store_.Sync();
+      if (sorts) store_.SkipTime(50ms);
     }
+    EXPECT_EQ(HasSortedSegment(), sorts);
     expected_ = workload_.DescribeModel(false);
     SaveOriginal();
   }
@@ -310,7 +316,9 @@ TEST_P(RandomStoreSalvageTest, LostPartOfJournalIsReportedOrCostsOnlyPayloads) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Compression, RandomStoreSalvageTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Layouts, RandomStoreSalvageTest,
+                         testing::Values(StoreLayout::kPlain, StoreLayout::kCompressedIndex,
+                                         StoreLayout::kSortedSegments));
 
 // Three groups with kKeyCount objects and a blob each, all in one run file of several parity stripes.
 class LargeIndexSalvageTest : public SalvageTest {

@@ -1,15 +1,20 @@
 #include "store/scrub/scrubber.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
-#include "store/blob/stored_blobs.h"
-#include "store/disk/arithmetic.h"
+#include "store/blob/pack_store.h"
 #include "store/index/sealed_block.h"
 
 namespace kaskade {
 namespace {
 
-constexpr uint32_t kStepBytes = uint32_t{1} << 20;
-constexpr uint64_t kMinChargedBytes = 4096;  // A small payload costs a whole disk read.
+using Seconds = std::chrono::duration<double>;
+
+// A step reads what is due in this time. A large store on a hard disk needs steps that are long beside their seek.
+constexpr Seconds kStepInterval = 250ms;
+constexpr uint64_t kStepUnitBytes = uint64_t{1} << 20;
+constexpr uint64_t kMaxStepUnitCount = 16;
 constexpr Duration kTailPollInterval = 1s;
 constexpr Duration kCountInterval = 10s;
 constexpr size_t kCursorFileBytes = 4096;
@@ -20,60 +25,29 @@ constexpr double kDamageRateFactor = 8;  // Of the lowest rate. Damage rarely af
 // so slow it down.
 constexpr int kMinIntervalFactor = 4;
 
+double ComputeRate(const DiskStoreOptions& options, uint64_t total_bytes, bool follows_damage) {
+  const auto min_rate = static_cast<double>(std::max<uint64_t>(options.scrub_bytes_per_second, 1));
+  return std::max(follows_damage ? kDamageRateFactor * min_rate : min_rate,
+                  kRateMargin * static_cast<double>(total_bytes) / Seconds(options.scrub_period).count());
+}
+
+uint64_t ComputeStepBytes(const DiskStoreOptions& options, uint64_t total_bytes) {
+  const double unit_count = ComputeRate(options, total_bytes, false) * kStepInterval.count() / kStepUnitBytes;
+  return kStepUnitBytes * static_cast<uint64_t>(std::clamp<double>(unit_count, 1, kMaxStepUnitCount));
+}
+
 }  // namespace
 
 Duration ComputeScrubStepInterval(const DiskStoreOptions& options, uint64_t total_bytes, bool follows_damage,
                                   uint64_t step_bytes, Duration step_duration) {
-  using Seconds = std::chrono::duration<double>;
-  const auto min_rate = static_cast<double>(std::max<uint64_t>(options.scrub_bytes_per_second, 1));
-  const double rate = std::max(follows_damage ? kDamageRateFactor * min_rate : min_rate,
-                               kRateMargin * static_cast<double>(total_bytes) / Seconds(options.scrub_period).count());
+  const double rate = ComputeRate(options, total_bytes, follows_damage);
   return std::max(std::chrono::duration_cast<Duration>(Seconds(static_cast<double>(step_bytes) / rate)),
                   kMinIntervalFactor * step_duration);
 }
 
-struct Scrubber::StepResult {
-  // Verifies about kStepBytes from `cursor`, and advances it.
-  void Run(const StoreContext& context, const RecordIndex& index) {
-    const TimePoint start_time = std::chrono::steady_clock::now();
-    const GroupInstance instance = cursor.instance;
-    index.Scan(MakeIndexKey(instance, IndexKeySpace::kByKey, cursor.key),
-               MakeIndexLimit(instance, IndexKeySpace::kByKey), [&](std::string_view value) {
-                 const IndexedRecord indexed = IndexedRecord::Parse(value);
-                 if (cursor.key != indexed.record.key) cursor = {instance, std::string(indexed.record.key)};
-                 group_finished = charged_bytes < kStepBytes && VerifyRecord(context, indexed);
-                 return group_finished;
-               });
-    duration = std::chrono::steady_clock::now() - start_time;
-  }
-
-  // Returns false if part of a blob is left for the next step.
-  bool VerifyRecord(const StoreContext& context, const IndexedRecord& indexed) {
-    const RecordView& record = indexed.record;
-    const uint64_t remaining_bytes = SubtractOrZero(record.size, cursor.blob_offset);
-    charged_bytes += std::clamp<uint64_t>(remaining_bytes, kMinChargedBytes, kStepBytes);
-    if (record.kind != EntryKind::kPut || indexed.missing) return true;
-    const Status status = record.blob ? VerifyBlobRange(context, {cursor.instance, *record.blob}, record.size,
-                                                        cursor.blob_offset, kStepBytes)
-                                      : ReadInlinePayload(context.layout, indexed.location, record).status();
-    if (IsDamage(status)) {
-      suspects.push_back(CachedRecord::Create(record, false, indexed.location));
-      return true;
-    }
-    cursor.blob_offset += kStepBytes;
-    return !record.blob || cursor.blob_offset >= record.size;
-  }
-
-  ScrubCursor cursor;
-  bool group_finished = true;
-  uint64_t charged_bytes = 0;
-  Duration duration{};
-  std::vector<RecordPointer> suspects;  // Damaged, unless they were replaced since the last checkpoint.
-};
-
 TimePoint Scrubber::Poll(TimePoint now) {
   StoreContext& context = state_.context;
-  if (running_) return kNever;
+  if (running_ || pending_suspect_count_ != 0) return kNever;
   if (state_.scrub_cursor.instance == 0) {
     next_pass_time_ = std::min(next_pass_time_, now + context.options.scrub_interval);
     follows_damage_ = HaveSuspectTailsBeenApplied() || state_.damage_suspected;
@@ -87,7 +61,6 @@ TimePoint Scrubber::Poll(TimePoint now) {
     total_bytes_ = 0;
     next_count_time_ = now;
     AdvanceToNextGroup(0);
-    if (state_.scrub_cursor.instance == 0) return now + context.options.scrub_interval;
     coverage_.StartPass(state_);
     required_generation_ = state_.totals.active_generation - 1;
     if (state_.totals.change_count != 0) {
@@ -97,26 +70,46 @@ TimePoint Scrubber::Poll(TimePoint now) {
   }
   if (state_.totals.committed_generation < required_generation_) return kNever;
   if (now < next_step_time_) return next_step_time_;
+  const Location segment_end = state_.scrub_cursor.instance == kScrubbedSegments ? SeekNextBatch() : 0;
+  if (state_.scrub_cursor.instance == 0) {
+    coverage_.FinishPass();
+    ++totals_.pass_count;
+    SaveCursor();
+    return now;
+  }
   running_ = true;
   completion_count_ = blobs_.completion_count();
   context.RunInBackground(
       context.maintenance,
-      [this, result = StepResult{state_.scrub_cursor}]() mutable {
-        result.Run(state_.context, state_.index);
-        return std::move(result);
+      [this,
+       step = ScrubStep{state_.scrub_cursor, ComputeStepBytes(context.options, total_bytes_), segment_end}]() mutable {
+        step.Run(state_.context, state_.index);
+        return std::move(step);
       },
-      [this, now](const StepResult& result) { FinishStep(now, result); });
+      [this, now](const ScrubStep& step) { FinishStep(now, step); });
   return kNever;
 }
 
 ScrubProgress Scrubber::GetProgress() const {
   ScrubProgress progress = totals_;
-  if (state_.scrub_cursor.instance == 0) return progress;
-  size_t finished_count = 0;
-  for (const auto& [id, group] : state_.groups)
-    finished_count += group->header.instance < state_.scrub_cursor.instance ? 1 : 0;
-  progress.finished_fraction =
-      static_cast<double>(finished_count) / static_cast<double>(std::max<size_t>(state_.groups.size(), 1));
+  const ScrubCursor& cursor = state_.scrub_cursor;
+  if (cursor.instance == 0) return progress;
+  const PackStore& packs = *state_.context.packs;
+  const double pack_fraction = cursor.instance == kScrubbedPacks ? packs.GetFractionBefore(cursor.blob_offset)
+                                                                 : (cursor.instance == kScrubbedSegments ? 1 : 0);
+  double bytes = 0;
+  for (const auto& [id, group] : state_.groups) {
+    const uint64_t packed_bytes =
+        std::min(packs.GetTotals(group->header.instance).bytes, group->records.counts().blob_bytes);
+    bytes += pack_fraction * static_cast<double>(packed_bytes);
+    if (group->header.instance < cursor.instance)
+      bytes += static_cast<double>(group->records.counts().blob_bytes - packed_bytes);
+  }
+  for (const auto& [id, segment] : state_.segments.segments()) {
+    if (cursor.instance != kScrubbedSegments) break;
+    bytes += static_cast<double>(std::min(segment.size, SubtractOrZero(cursor.blob_offset, MakeLocation(id, 0))));
+  }
+  progress.finished_fraction = bytes / static_cast<double>(CountPayloadBytes() + 1);
   return progress;
 }
 
@@ -156,23 +149,44 @@ bool Scrubber::HaveSuspectTailsBeenApplied() {
 }
 
 void Scrubber::AdvanceToNextGroup(GroupInstance instance) {
-  GroupInstance next = 0;
+  GroupInstance next = kScrubbedPacks;
   for (const auto& [id, group] : state_.groups) {
-    const GroupInstance candidate = group->header.instance;
-    if (candidate > instance && (next == 0 || candidate < next) && group->records.counts().max_index != 0) {
-      next = candidate;
-    }
+    const RecordCounts& counts = group->records.counts();
+    if (group->header.instance > instance && counts.missing_or_blob_count != counts.missing_count)
+      next = std::min(next, group->header.instance);
   }
   state_.scrub_cursor = {next};
 }
 
+Location Scrubber::SeekNextBatch() {
+  Location& position = state_.scrub_cursor.blob_offset;
+  const auto& segments = state_.segments.segments();
+  if (!pending_segments_) {
+    pending_segments_.emplace();
+    for (const auto& [id, segment] : segments) pending_segments_->push_back(id);
+    std::ranges::sort(*pending_segments_, std::greater());
+  }
+  for (; !pending_segments_->empty(); pending_segments_->pop_back()) {
+    const SegmentId id = pending_segments_->back();
+    const auto segment = segments.find(id);
+    if (segment == segments.end() || segment->second.collected) continue;
+    position = std::max(position, MakeLocation(id, 0));
+    Location end = MakeLocation(id, segment->second.size);
+    if (id < kFirstSurvivorSegment) end = std::min(end, state_.journal->GetWrittenEnd());
+    if (position < end) return end;
+  }
+  pending_segments_.reset();
+  state_.scrub_cursor = {};
+  return 0;
+}
+
 uint64_t Scrubber::CountPayloadBytes() const {
-  uint64_t bytes = state_.segments.live_bytes();
+  uint64_t bytes = state_.segments.total_bytes();
   for (const auto& [id, group] : state_.groups) bytes += group->records.counts().blob_bytes;
   return bytes;
 }
 
-void Scrubber::FinishStep(TimePoint start_time, const StepResult& result) {
+void Scrubber::FinishStep(TimePoint start_time, const ScrubStep& step) {
   running_ = false;
   if (start_time >= next_count_time_) {
     next_count_time_ = start_time + kCountInterval;
@@ -181,31 +195,50 @@ void Scrubber::FinishStep(TimePoint start_time, const StepResult& result) {
   // Damage that a reader finds during a pass speeds it up, since the next pass waits for it.
   next_step_time_ = start_time + ComputeScrubStepInterval(state_.context.options, total_bytes_,
                                                           follows_damage_ || state_.damage_suspected,
-                                                          result.charged_bytes, result.duration);
+                                                          step.charged_bytes, step.duration);
   // A repair may have replaced a blob since it was read, so the step is repeated.
-  const auto may_be_repaired = [this](const RecordPointer& suspect) {
-    const std::optional<RequestId> blob = suspect->Parse().blob;
-    return blob && blobs_.MayHaveCompleted(*blob, completion_count_);
+  const auto may_be_repaired = [this](const ScrubStep::SuspectBlob& suspect) {
+    return blobs_.MayHaveCompleted(suspect.blob.id, completion_count_);
   };
-  if (std::ranges::any_of(result.suspects, may_be_repaired)) return;
-  state_.scrub_cursor = result.cursor;
-  GroupStorage* group = state_.FindInstance(result.cursor.instance);
-  if (group == nullptr || result.group_finished) AdvanceToNextGroup(result.cursor.instance);
-  if (state_.scrub_cursor.instance == 0) coverage_.FinishPass();
-  totals_.pass_count += state_.scrub_cursor.instance == 0 ? 1 : 0;
-  totals_.read_bytes += result.charged_bytes;
-  SaveCursor();
-  if (group == nullptr) return;
-  // What this pass finds is no reason for another pass.
-  const bool damage_was_suspected = state_.damage_suspected;
-  for (const RecordPointer& suspect : result.suspects) {
-    const RecordView record = suspect->Parse();
-    if (record.blob) {
-      blobs_.DiscardDamagedBlob(*group, *record.blob, std::string(record.key));
-    } else {
-      state_.MarkMissing(group->header.id, record.key, record.position, suspect->location);
-    }
+  if (std::ranges::any_of(step.suspect_blobs, may_be_repaired)) return;
+  for (const ScrubStep::SuspectBlob& suspect : step.suspect_blobs) {
+    GroupStorage* group = state_.FindInstance(suspect.blob.instance);
+    if (group != nullptr) ReportDamage([&] { blobs_.DiscardDamagedBlob(*group, suspect.blob.id, suspect.key); });
   }
+  for (const ScrubStep::SuspectPayload& suspect : step.suspect_payloads) CheckSuspectPayload(suspect);
+
+  totals_.read_bytes += step.charged_bytes;
+  state_.scrub_cursor = step.cursor;
+  const GroupInstance instance = step.cursor.instance;
+  if (instance == kScrubbedSegments) {
+    const SegmentId id = GetSegment(step.segment_end);
+    if (step.is_finished) state_.scrub_cursor.blob_offset = MakeLocation(id, UINT32_MAX);
+    if (!step.batch_status.ok() && state_.segments.segments().contains(id)) {
+      spdlog::warn("store: scrub: {}", step.batch_status.message());
+      if (IsDamage(step.batch_status)) state_.segments.MarkDamaged(id);
+      coverage_.running.groups.clear();  // The segment's other payloads are verified only when they are copied.
+    }
+  } else if (instance == kScrubbedPacks) {
+    if (step.is_finished) state_.scrub_cursor = {kScrubbedSegments};
+  } else if (step.is_finished || state_.FindInstance(instance) == nullptr) {
+    AdvanceToNextGroup(instance);
+  }
+  SaveCursor();
+}
+
+void Scrubber::CheckSuspectPayload(const ScrubStep::SuspectPayload& suspect) {
+  ++pending_suspect_count_;
+  prefetcher_.LoadRecord(suspect.group, suspect.key, [this, suspect] {
+    --pending_suspect_count_;
+    const CachedRecord* cached = state_.FindRecord(suspect.group, suspect.key);
+    if (cached == nullptr || cached->Parse().crc32c == suspect.crc32c) return;
+    ReportDamage([&] { state_.MarkMissing(suspect.group, suspect.key, cached->Parse().position, suspect.location); });
+  });
+}
+
+void Scrubber::ReportDamage(const std::function<void()>& mark) {
+  const bool damage_was_suspected = state_.damage_suspected;
+  mark();
   state_.damage_suspected = damage_was_suspected;
 }
 

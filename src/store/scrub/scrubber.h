@@ -5,7 +5,9 @@
 #include "store/blob/blob_store.h"
 #include "store/disk/store_state.h"
 #include "store/index/checkpointer.h"
+#include "store/index/prefetcher.h"
 #include "store/scrub/scrub_coverage.h"
+#include "store/scrub/scrub_step.h"
 
 namespace kaskade {
 
@@ -14,14 +16,14 @@ namespace kaskade {
 Duration ComputeScrubStepInterval(const DiskStoreOptions& options, uint64_t total_bytes, bool follows_damage,
                                   uint64_t step_bytes, Duration step_duration);
 
-// Reads every payload that the index refers to, within DiskStoreOptions::scrub_period, and marks the damaged ones as
-// missing. A pass starts after DiskStoreOptions::scrub_interval, or at once when damage is suspected, and continues
-// across restarts. The index lacks the log tails, so after suspected damage another pass follows when the tails of that
-// moment are applied.
+// Reads every payload and every batch within DiskStoreOptions::scrub_period, marks the damaged payloads as missing, and
+// has garbage collection replace the segments with a damaged batch. A pass starts after
+// DiskStoreOptions::scrub_interval, or at once when damage is suspected, and continues across restarts. The index lacks
+// the log tails, so after suspected damage another pass follows when the tails of that moment are applied.
 class Scrubber {
  public:
-  Scrubber(StoreState& state, Checkpointer& checkpointer, BlobStore& blobs)
-      : state_(state), checkpointer_(checkpointer), blobs_(blobs) {}
+  Scrubber(StoreState& state, Checkpointer& checkpointer, Prefetcher& prefetcher, BlobStore& blobs)
+      : state_(state), checkpointer_(checkpointer), prefetcher_(prefetcher), blobs_(blobs) {}
 
   // Continues where the previous process stopped. Call it before the first Poll.
   void LoadCursor();
@@ -33,23 +35,31 @@ class Scrubber {
   }
 
  private:
-  struct StepResult;
-
   void SaveCursor();
   void RecordSuspectTails();
   // Returns true once, when the last of `suspect_tails_` is applied or dropped.
   bool HaveSuspectTailsBeenApplied();
-  // Moves the cursor to the start of the first group after `instance`, or ends the pass.
+  // Moves the cursor to the start of the first group with blobs after `instance`, or to the packs.
   void AdvanceToNextGroup(GroupInstance instance);
+  // Moves the cursor to the next bytes of a segment and returns that segment's end, or ends the pass and returns 0.
+  Location SeekNextBatch();
   uint64_t CountPayloadBytes() const;
-  void FinishStep(TimePoint start_time, const StepResult& result);
+  void FinishStep(TimePoint start_time, const ScrubStep& step);
+  void CheckSuspectPayload(const ScrubStep::SuspectPayload& suspect);
+  // Runs `mark`, which marks a payload as missing. What this pass finds is no reason for another pass.
+  void ReportDamage(const std::function<void()>& mark);
 
   StoreState& state_;
   Checkpointer& checkpointer_;
+  Prefetcher& prefetcher_;
   BlobStore& blobs_;
   ScrubCoverage coverage_;
   ScrubProgress totals_;
   bool running_ = false;
+  size_t pending_suspect_count_ = 0;
+  // Those that the pass has still to read, the next one last. Later ones hold no payload that it must verify, since
+  // garbage collection verifies what it copies.
+  std::optional<std::vector<SegmentId>> pending_segments_;
   bool follows_damage_ = false;  // The current pass.
   uint64_t total_bytes_ = 0;     // The most that the store has held during the current pass.
   TimePoint next_count_time_;

@@ -19,86 +19,11 @@ constexpr Duration kMaxRemovalDelay = 5s;
 constexpr Duration kMinDamageRetryDelay = 1s;
 constexpr Duration kMaxDamageRetryDelay = 5min;
 
-// A payload in the victim that may be live.
-struct Candidate {
-  GroupId group = 0;
-  LogIndex index = 0;
-  std::string key;
-  uint32_t size = 0;
-  Location location = 0;
+// The sort's steps take at most a quarter of the time.
+constexpr int kSortIntervalFactor = 4;
+constexpr Duration kSortTimePerMebibyte = 30ms;
 
-  GroupInstance instance = 0;
-  bool is_applied = true;  // Otherwise it is of a tail entry, or unclaimed.
-  bool is_cached = false;  // Otherwise the index says whether it is live.
-  RecordPointer indexed_record;
-  uint32_t crc32c = 0;        // From its record, once it is known to be live.
-  Location new_location = 0;  // 0 if it was not copied.
-  bool is_unreadable = false;
-};
-
-// Appends candidates from the batches at `position`, and advances it.
-Status ReadCandidates(StoreContext& context, const File& victim, Location& position, Location end,
-                      std::vector<Candidate>& candidates) {
-  for (const Location start = position;
-       position < end && candidates.size() < kMaxStepPayloadCount && position - start < kMaxStepBytes;) {
-    const Result<ParsedBatch> batch = ReadBatch(victim, context.journal_salt, position);
-    if (!batch.ok()) return batch.status();
-    position += batch->header.GetBatchSize();
-    for (const JournalOperation& operation : batch->operations) {
-      if (operation.payload_size == 0) continue;
-      const RecordView record = operation.GetPayloadRecord();
-      candidates.push_back({operation.group, record.position.index, std::string(record.key), operation.payload_size,
-                            operation.location});
-    }
-  }
-  return {};
-}
-
-// Writes the live candidates as one batch at `end`, and advances it. A payload is copied without being verified: the
-// writer's checksum is in its record and in its survivor, so damage stays detectable.
-Status CopySurvivors(StoreContext& context, const RecordIndex& index, const Result<std::shared_ptr<File>>& victim,
-                     std::vector<Candidate>& candidates, Location& end, std::shared_ptr<File>& written_file) {
-  BatchBuilder batch(end, 0);
-  bool is_empty = true;
-  for (Candidate& candidate : candidates) {
-    if (!candidate.is_cached) {
-      candidate.indexed_record = ReadIndexedRecord(index, candidate.instance, candidate.key);
-      if (candidate.indexed_record->location != candidate.location) continue;
-      candidate.crc32c = candidate.indexed_record->Parse().crc32c;
-    }
-    const Result<Bytes> payload =
-        victim.ok() ? (*victim)->ReadBytes(GetOffset(candidate.location), candidate.size) : victim.status();
-    candidate.is_unreadable = IsDamage(payload.status());
-    if (candidate.is_unreadable) continue;
-    if (!payload.ok()) return payload.status();
-    const bool proves_commit = candidate.is_applied && context.writes_commit_proofs;
-    JournalOperation operation{.kind = proves_commit ? OperationKind::kCommittedSurvivor : OperationKind::kSurvivor,
-                               .group = candidate.group,
-                               .data = candidate.key,
-                               .index = candidate.index,
-                               .payload_crc32c = candidate.crc32c};
-    batch.Add(operation, *payload);
-    candidate.new_location = operation.location;
-    is_empty = false;
-  }
-  if (is_empty) return {};
-  KASKADE_RETURN_IF_ERROR(context.identity->RaiseFormatVersion(kSurvivorChecksumFormatVersion));
-  batch.Seal(context.journal_salt, 0);
-  std::vector<std::string_view> parts;
-  batch.AppendParts(parts);
-  if (GetOffset(end) == 0) KASKADE_RETURN_IF_ERROR(context.spare_segments.Reuse(GetSegment(end)));
-  const auto file = context.file_system.CreateFile(context.layout.GetSegmentPath(GetSegment(end)));
-  if (!file.ok()) return file.status();
-  if (Status status = context.file_system.Write(**file, GetOffset(end), parts); !status.ok()) {
-    KASKADE_RETURN_IF_ERROR(context.file_system.Resize(**file, GetOffset(end)));
-    return status;
-  }
-  // These bytes must be synced before the victim is freed.
-  if (!context.is_in_memory) (*file)->StartWriteback(GetOffset(end), batch.end() - end);
-  end = batch.end();
-  written_file = *file;
-  return {};
-}
+using Candidate = SurvivorCandidate;
 
 }  // namespace
 
@@ -107,12 +32,17 @@ struct GarbageCollector::Step {
   Status Run(StoreContext& context, const RecordIndex& index) {
     is_survivor_lost = IsSurvivorLost(context.layout);
     if (is_survivor_lost) return {};
+    KASKADE_RETURN_IF_ERROR(CopySurvivors(context, index, copying, survivor_end, survivor_file));
+    if (IsSurvivorFull()) KASKADE_RETURN_IF_ERROR(CloseSurvivor(context.file_system));
+    if (is_sort) return {};
     const auto victim = File::OpenRequired(context.layout.GetSegmentPath(GetSegment(end)));
     is_victim_absent = victim.code() == StatusCode::kCorrupted;
-    KASKADE_RETURN_IF_ERROR(CopySurvivors(context, index, victim, copying, survivor_end, survivor_file));
-    if (IsSurvivorFull()) KASKADE_RETURN_IF_ERROR(CloseSurvivor(context.file_system));
     if (position == end) return {};
-    Status status = victim.ok() ? ReadCandidates(context, **victim, position, end, next) : victim.status();
+    Status status = victim.status();
+    for (const Location start = position;
+         status.ok() && position < end && next.size() < kMaxStepPayloadCount && position - start < kMaxStepBytes;) {
+      status = ReadCandidates(context, **victim, position, next);
+    }
     if (!IsDamage(status)) return status;
     found_damage = true;
     position = end;
@@ -136,6 +66,10 @@ struct GarbageCollector::Step {
     return file_system.Sync(*survivor_file);
   }
 
+  // Survivors stay sorted or unsorted, unless this is a sort.
+  bool WritesSortedSegment() const { return is_sort || IsSortedSegment(GetSegment(end)); }
+  Location& GetWorkerEnd() const { return worker.survivor_ends[WritesSortedSegment() ? 1 : 0]; }
+
   Worker& worker;
   Location position = 0;
   Location end = 0;
@@ -144,6 +78,7 @@ struct GarbageCollector::Step {
   Generation committed_generation = 0;  // At the start of the step.
   std::vector<Candidate> copying;
   std::vector<Candidate> next;
+  bool is_sort = false;  // Its candidates come from `sort_`.
   bool found_damage = false;
   bool is_victim_absent = false;
   bool is_survivor_lost = false;  // The step has done nothing, and must run again with a new survivor segment.
@@ -181,7 +116,7 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
     break;
   }
   RequestCheckpoint(now, is_short);
-  return deadline;
+  return std::min(deadline, PollSort(now, is_short));
 }
 
 size_t GarbageCollector::CountRunningWorkers() const {
@@ -189,14 +124,15 @@ size_t GarbageCollector::CountRunningWorkers() const {
 }
 
 bool GarbageCollector::IsInUse(SegmentId id) const {
+  if (sort_ && (sort_->victims.contains(id) || sort_worker_.IsWritingTo(id))) return true;
   return std::ranges::any_of(workers_, [&](const Worker& worker) {
-    return worker.victim != 0 && (id == worker.victim || id == GetSegment(worker.survivor_end));
+    return worker.victim != 0 && (id == worker.victim || worker.IsWritingTo(id));
   });
 }
 
 bool GarbageCollector::IsOpen(SegmentId id) const {
-  return id == GetSegment(state_.journal->end()) ||
-         std::ranges::any_of(workers_, [&](const Worker& worker) { return id == GetSegment(worker.survivor_end); });
+  return id == GetSegment(state_.journal->end()) || sort_worker_.IsWritingTo(id) ||
+         std::ranges::any_of(workers_, [&](const Worker& worker) { return worker.IsWritingTo(id); });
 }
 
 bool GarbageCollector::StartWorker(TimePoint now, Worker& worker) {
@@ -204,9 +140,8 @@ bool GarbageCollector::StartWorker(TimePoint now, Worker& worker) {
   if (!victim) return false;
   if (*victim == GetSegment(state_.journal->end())) state_.journal->SealSegment();
   if (*victim < kFirstSurvivorSegment && *victim >= GetSegment(state_.journal->GetWrittenEnd())) return false;
-  for (Worker& other : workers_) {
-    if (*victim == GetSegment(other.survivor_end)) other.survivor_end = 0;
-  }
+  for (Worker& other : workers_) other.CloseSegment(*victim);
+  sort_worker_.CloseSegment(*victim);
   worker.victim = *victim;
   LoadSegment(*victim);
   if (const std::optional<SegmentId> next_victim = ChooseVictim(now)) LoadSegment(*next_victim);
@@ -313,8 +248,11 @@ void GarbageCollector::StartVictim(Worker& worker) {
 }
 
 void GarbageCollector::StartStep(const std::shared_ptr<Step>& step) {
-  Location& survivor_end = step->worker.survivor_end;
-  if (survivor_end == 0) survivor_end = MakeLocation(state_.next_survivor_segment++, 0);
+  Location& survivor_end = step->GetWorkerEnd();
+  if (survivor_end == 0) {
+    survivor_end =
+        MakeLocation(state_.next_survivor_segment++ | (step->WritesSortedSegment() ? kSortedSegmentFlag : 0), 0);
+  }
   step->survivor_end = survivor_end;
   step->segment_bytes = space_.segment_bytes();
   step->committed_generation = state_.totals.committed_generation;
@@ -323,7 +261,7 @@ void GarbageCollector::StartStep(const std::shared_ptr<Step>& step) {
       context.collectors, [this, step, &context] { return step->Run(context, state_.index); },
       [this, step, &context](const Status& status) {
         if (step->is_survivor_lost) {
-          step->worker.survivor_end = 0;
+          step->GetWorkerEnd() = 0;
           return StartStep(step);
         }
         if (status.code() != StatusCode::kNoSpace) {
@@ -334,6 +272,7 @@ void GarbageCollector::StartStep(const std::shared_ptr<Step>& step) {
         context.maintenance.Submit([&context] { context.ReleaseReserve(); });
         step->worker.victim = 0;
         disk_was_full_ = true;
+        if (step->is_sort) DropSort();
       });
 }
 
@@ -342,7 +281,7 @@ void GarbageCollector::FinishStep(const std::shared_ptr<Step>& step) {
     const SegmentId survivor = GetSegment(step->survivor_end);
     step->has_survivors = true;
     state_.segments.Extend(step->survivor_end);
-    step->worker.survivor_end = step->IsSurvivorFull() ? 0 : step->survivor_end;
+    step->GetWorkerEnd() = step->IsSurvivorFull() ? 0 : step->survivor_end;
     state_.unsynced_survivor_segments[survivor] = !step->IsSurvivorFull();
     unsynced_files_[survivor] = {std::exchange(step->survivor_file, nullptr), state_.totals.active_generation};
   }
@@ -351,18 +290,83 @@ void GarbageCollector::FinishStep(const std::shared_ptr<Step>& step) {
   for (Candidate& candidate : step->copying) {
     GroupStorage* group = state_.FindGroup(candidate.group, candidate.instance);
     if (group == nullptr) continue;
+    const auto mark_missing = [&](Location location) {
+      const CachedRecord* record = group->records.Find(candidate.key);
+      if (record != nullptr) state_.MarkMissing(candidate.group, candidate.key, record->Parse().position, location);
+    };
     if (candidate.is_unreadable) {
       step->found_damage = true;
-      if (const CachedRecord* record = group->records.Find(candidate.key)) {
-        state_.MarkMissing(candidate.group, candidate.key, record->Parse().position, candidate.location);
-      }
+      if (step->is_sort) KeepSortVictim(GetSegment(candidate.location));
+      mark_missing(candidate.location);
     }
     if (candidate.new_location == 0) continue;
-    if (candidate.indexed_record && has_current_records)
-      group->records.AddFromIndex(std::move(candidate.indexed_record));
+    if (!candidate.is_cached && has_current_records) group->records.AddFromIndex(std::move(candidate.record));
     state_.RelocatePayload(*group, candidate.key, candidate.index, candidate.location, candidate.new_location);
+    // The running pass of the scrub may not reach the copy.
+    if (candidate.has_wrong_checksum) mark_missing(candidate.new_location);
   }
-  ContinueVictim(step);
+  step->is_sort ? FinishSortStep(*step) : ContinueVictim(step);
+}
+
+bool GarbageCollector::MaySort(SegmentId id) const {
+  const auto segment = state_.segments.segments().find(id);
+  if (segment == state_.segments.segments().end() || segment->second.collected) return false;
+  const bool is_written = id >= kFirstSurvivorSegment || id < GetSegment(state_.journal->GetWrittenEnd());
+  return is_written && !segment->second.has_damaged_batch && !failures_.contains(id) && !IsInUse(id) && !IsOpen(id);
+}
+
+void GarbageCollector::StartSort(std::set<SegmentId> victims, std::vector<SurvivorCandidate> candidates) {
+  std::erase_if(victims, [this](SegmentId id) { return !MaySort(id); });
+  sort_ = {std::move(victims), std::move(candidates)};
+}
+
+// Ordinary collection finds the damage again, and looks for the payloads through their records.
+void GarbageCollector::KeepSortVictim(SegmentId id) {
+  sort_->victims.erase(id);
+  state_.segments.MarkDamaged(id);
+}
+
+// A sort that ends early leaves victims with much garbage.
+TimePoint GarbageCollector::PollSort(TimePoint now, bool is_short) {
+  if (!sort_ || sort_->is_running) return kNever;
+  if (is_short || space_.IsShort()) {
+    DropSort();
+    return kNever;
+  }
+  if (compactor_.IsBacklogged() || checkpointer_.IsBacklogged()) return now + kRetryInterval;
+  if (now < sort_->next_step_time && !state_.context.IsAgingRequested()) return sort_->next_step_time;
+  const auto step = std::make_shared<Step>(Step{.worker = sort_worker_, .is_sort = true});
+  uint64_t bytes = 0;
+  for (size_t count = 0; count < kMaxStepPayloadCount && bytes < kMaxStepBytes && !sort_->IsFinished(); ++count) {
+    Candidate& candidate = sort_->candidates[sort_->next_index++];
+    if (!sort_->victims.contains(GetSegment(candidate.location))) continue;
+    bytes += candidate.size;
+    step->copying.push_back(std::move(candidate));
+  }
+  FilterCandidates(*step);
+  sort_->is_running = true;
+  sort_->step_time = now;
+  sort_->step_clock_time = std::chrono::steady_clock::now();
+  StartStep(step);
+  return kNever;
+}
+
+void GarbageCollector::FinishSortStep(const Step& step) {
+  uint64_t bytes = 0;
+  for (const Candidate& candidate : step.copying) bytes += candidate.new_location != 0 ? candidate.size : 0;
+  const Duration duration = std::chrono::steady_clock::now() - sort_->step_clock_time;
+  sort_->is_running = false;
+  sort_->next_step_time =
+      sort_->step_time + std::max<Duration>(kSortIntervalFactor * duration, kSortTimePerMebibyte * bytes / (1 << 20));
+  if (!sort_->IsFinished()) return;
+  for (const SegmentId id : sort_->victims) state_.segments.MarkCollected(id);
+  DropSort();
+}
+
+// Destroying the candidates takes milliseconds.
+void GarbageCollector::DropSort() {
+  state_.context.collectors.Submit([candidates = std::move(sort_->candidates)] {});
+  sort_.reset();
 }
 
 void GarbageCollector::ContinueVictim(const std::shared_ptr<Step>& step) {
@@ -405,16 +409,15 @@ void GarbageCollector::FilterCandidates(Step& step) const {
     candidate.instance = group->header.instance;
     if (const UnclaimedPayload* payload = group->FindUnclaimedPayload(candidate.index, candidate.location)) {
       candidate.is_cached = true;
-      candidate.is_applied = false;
       candidate.crc32c = payload->crc32c;
       return false;
     }
     const CachedRecord* record = group->FindTailRecord(candidate.index);
-    candidate.is_applied = record == nullptr || record->location != candidate.location;
-    if (candidate.is_applied) {
+    if (record == nullptr || record->location != candidate.location) {
       if (!group->records.IsCached(candidate.key)) return false;
       record = group->records.Find(candidate.key);
       if (record == nullptr || record->location != candidate.location) return true;
+      candidate.record = CachedRecord::Create(record->Parse(), record->missing, record->location);
     }
     candidate.is_cached = true;
     candidate.crc32c = record->Parse().crc32c;

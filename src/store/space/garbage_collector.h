@@ -4,12 +4,14 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "store/disk/store_state.h"
 #include "store/index/checkpointer.h"
 #include "store/index/index_compactor.h"
 #include "store/index/prefetcher.h"
 #include "store/space/space_monitor.h"
+#include "store/space/survivor_candidates.h"
 
 namespace kaskade {
 
@@ -27,12 +29,36 @@ class GarbageCollector {
   TimePoint Poll(TimePoint now);
   bool IsIdle() const { return CountRunningWorkers() == 0 && state_.CountFreeingBytes() == 0; }
 
+  // Whether the segment is closed, intact as far as is known, and not being collected.
+  bool MaySort(SegmentId id) const;
+  // Copies the live `candidates`, which are all payloads of `victims`, to sorted segments in their order, slowly and
+  // beside the other work. It gives up when space is short. Requires: !IsSorting().
+  void StartSort(std::set<SegmentId> victims, std::vector<SurvivorCandidate> candidates);
+  bool IsSorting() const { return sort_.has_value(); }
+
  private:
   struct Step;
   // Collects one victim at a time. Several run at once, since each spends most of its time waiting.
   struct Worker {
-    SegmentId victim = 0;       // 0 while it is idle.
-    Location survivor_end = 0;  // 0 if its next survivor starts a segment.
+    bool IsWritingTo(SegmentId id) const { return id == GetSegment(survivor_ends[IsSortedSegment(id) ? 1 : 0]); }
+    void CloseSegment(SegmentId id) {
+      if (IsWritingTo(id)) survivor_ends[IsSortedSegment(id) ? 1 : 0] = 0;
+    }
+
+    SegmentId victim = 0;  // 0 while it is idle.
+    // In an unsorted and in a sorted segment. 0 if its next survivor starts one.
+    std::array<Location, 2> survivor_ends{};
+  };
+  struct Sort {
+    bool IsFinished() const { return next_index == candidates.size(); }
+
+    std::set<SegmentId> victims;
+    std::vector<SurvivorCandidate> candidates;
+    size_t next_index = 0;
+    bool is_running = false;
+    TimePoint step_time;        // When the latest step started, by the caller of Poll,
+    TimePoint step_clock_time;  // and by the system's clock.
+    TimePoint next_step_time;
   };
   struct Failure {
     Duration retry_delay{};
@@ -62,6 +88,10 @@ class GarbageCollector {
   void FinishStep(const std::shared_ptr<Step>& step);
   // Continues with the candidates in `step->next`, or finishes the victim.
   void ContinueVictim(const std::shared_ptr<Step>& step);
+  TimePoint PollSort(TimePoint now, bool is_short);
+  void FinishSortStep(const Step& step);
+  void KeepSortVictim(SegmentId id);
+  void DropSort();
   // Drops the candidates that the tail and the cache show to be dead.
   void FilterCandidates(Step& step) const;
 
@@ -75,6 +105,8 @@ class GarbageCollector {
   // The kernel may forget a writeback error of a file that nobody holds open.
   std::map<SegmentId, UnsyncedFile> unsynced_files_;
   std::array<Worker, StoreContext::kCollectorThreadCount> workers_;
+  Worker sort_worker_;
+  std::optional<Sort> sort_;
   bool has_excess_garbage_ = false;  // Otherwise only damaged segments are collected.
   bool disk_was_full_ = false;
   TimePoint retry_time_;

@@ -67,7 +67,7 @@ void SurvivorConverter::ConvertSegment(TimePoint now, SegmentId id, uint64_t seg
       context.maintenance, [&context, id] { return HasSurvivorChecksums(context, id); },
       [this, now, id, segment_bytes](const Result<bool>& has_checksums) {
         is_running_ = false;
-        if (!has_checksums.ok()) return;  // The SegmentScrubber has a damaged segment replaced.
+        if (!has_checksums.ok()) return;  // The scrub has a damaged segment replaced.
         // There is no downgrade, so all later segments have checksums too.
         if (*has_checksums) return pending_segments_->clear();
         if (marked_segment_ == 0) spdlog::info("store: rewriting the survivor segments of release 0244dab");

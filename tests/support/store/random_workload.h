@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "memory_store/memory_store.h"
+#include "store/blob/pack_format.h"
 #include "support/store/store_fixture.h"
 
 namespace kaskade {
@@ -33,6 +34,10 @@ inline std::vector<ObjectRecord> ScanInFixedOrder(Store& store, GroupId group, L
   std::ranges::sort(records, {},
                     [](const ObjectRecord& record) { return std::tie(record.position.index, record.key); });
   return records;
+}
+
+inline std::string DescribeUnusedBlob(GroupId group, RequestId blob) {
+  return fmt::format("{}: unused blob {}\n", group, blob.sequence);
 }
 
 // Describes a store that was just opened, apart from its payloads and the tombstones that it may purge.
@@ -63,7 +68,7 @@ inline std::string DescribeStore(Store& store, bool with_missing_flags = true) {
     }
     if (!with_missing_flags) continue;
     if (store.GetMissingCount(group) != 0) add_line(fmt::format("missing count {}", store.GetMissingCount(group)));
-    for (const RequestId blob : unused_blobs) add_line(fmt::format("unused blob {}", blob.sequence));
+    for (const RequestId blob : unused_blobs) text += DescribeUnusedBlob(group, blob);
   }
   return text;
 }
@@ -154,6 +159,8 @@ class RandomWorkload {
 
   uint64_t Draw(uint64_t limit) { return random_() % limit; }
   uint64_t purge_count() const { return purge_count_; }
+  // What DescribeStore says about each packed blob that was stored since the last call, while that is unused.
+  std::vector<std::string> TakePackedBlobLines() { return std::exchange(packed_blob_lines_, {}); }
   const WrittenPuts& written_puts() const { return written_puts_; }
 
  private:
@@ -222,6 +229,7 @@ class RandomWorkload {
     const Chunk chunk = MakeChunk(MakePayload(blob.sequence, GetBlobSize(blob)));
     model_.StageChunk(group, blob, 0, chunk, [](const Status&) {});
     model_.CompleteBlob(group, blob, chunk.data.size(), chunk.crc32c, [](const Status&) {});
+    if (chunk.data.size() >= kMinPackedBlobSize) packed_blob_lines_.push_back(DescribeUnusedBlob(group, blob));
     const Status status = store_.StoreBlob(group, blob, chunk.data);
     ASSERT_TRUE(status.ok()) << status.message();
   }
@@ -303,7 +311,10 @@ class RandomWorkload {
 
   void CompareLookup(GroupId group, const std::string& key) {
     if (Draw(2) == 0) {
-      store_.Await<bool>([&](const auto& done) { store_->Prefetch(group, key, [=] { done(true); }); });
+      store_.Await<bool>([&](const auto& done) {
+        ((*store_).*(key.back() % 4 == 0 ? &Store::Prefetch : &Store::PrefetchForRead))(group, key,
+                                                                                        [=] { done(true); });
+      });
       CopyPurges();
     }
     const std::optional<StoredObject> expected = model_.Lookup(group, key);
@@ -340,6 +351,7 @@ class RandomWorkload {
   uint64_t next_number_ = 0;
   uint64_t purge_count_ = 0;
   WrittenPuts written_puts_;
+  std::vector<std::string> packed_blob_lines_;
   std::map<GroupId, std::vector<RequestId>> staged_blobs_;
   std::vector<Epoch> terms_ = std::vector<Epoch>(kWorkloadGroupCount, 1);
   std::map<GroupId, std::set<LogIndex>> installed_indexes_;

@@ -105,6 +105,14 @@ class StoreFixture : public testing::Test {
     return identity.ok() ? identity->format_version : 0;
   }
 
+  // A few segments are sorted as soon as they are written. The store must have commit proofs.
+  void UseFrequentSorts() {
+    options_.sort_delay = 100ms;
+    options_.sort_window_bytes = 2 * options_.segment_bytes;
+  }
+
+  bool HasSortedSegment() const { return IsSortedSegment(GetLayout().ListSegments()->back()); }
+
   // Opens a new store in the format that the nodes of an upgraded cluster write.
   void CreateWithCommitProofs() {
     Reopen();
