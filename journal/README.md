@@ -120,12 +120,14 @@ bug, named after its symptom.
 
 - [Keys limited to buckets and prefixes](s3-access-keys.md)
 - [The gateway's role, and the rotation of keys](gateway-role.md)
+- [Multipart uploads on batch entries](s3-batch-uploads.md)
 - [Form uploads and CORS](s3-browsers.md)
 - [No group gates a bucket](s3-bucket-copies.md)
 - [S3 buckets without locks](s3-buckets.md)
 - [Gateway: cancellation, one timeout, and slots for waiting requests](s3-cancellation.md)
 - [What the gateway accepts](s3-compatibility.md)
 - [A completion that takes effect once](s3-completion.md)
+- [Garbage records in place of a sweep](s3-garbage-records.md)
 - [The gateway's memory budget](s3-memory.md)
 - [Multipart uploads on compare-and-swap](s3-multipart.md)
 - [What operators see of nodes and of each other](node-observability.md)
@@ -136,6 +138,7 @@ bug, named after its symptom.
 - [The gateway's CPU time](s3-speed.md)
 - [The sweeper: proof, time and full disks](s3-sweeper.md)
 - [S3 throughput for clips](s3-throughput.md)
+- [Converting the uploads of earlier releases](s3-upload-conversion.md)
 
 ## Testing and measurement
 

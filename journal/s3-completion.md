@@ -1,5 +1,7 @@
 # A completion that takes effect once
 
+This protocol has been replaced: see [s3-batch-uploads.md](s3-batch-uploads.md) and [s3-garbage-records.md](s3-garbage-records.md).
+
 This follows [s3-multipart.md](s3-multipart.md).
 
 ## Problem

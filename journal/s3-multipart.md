@@ -1,5 +1,7 @@
 # Multipart uploads on compare-and-swap
 
+This protocol has been replaced: see [s3-batch-uploads.md](s3-batch-uploads.md) and [s3-garbage-records.md](s3-garbage-records.md).
+
 Later changes are in [s3-completion.md](s3-completion.md) and [s3-sweeper.md](s3-sweeper.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # The sweeper: proof, time and full disks
 
+This protocol has been replaced: see [s3-batch-uploads.md](s3-batch-uploads.md) and [s3-garbage-records.md](s3-garbage-records.md).
+
 Of the options below only the chosen ones were built.
 
 ## Absence is no proof

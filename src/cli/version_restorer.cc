@@ -3,7 +3,7 @@
 #include "base/status.h"
 #include "cli/restore_command.h"
 #include "client/object_codec.h"
-#include "gateway/layout.h"
+#include "gateway/multipart/upload_keys.h"
 #include "kaskade/blocking.h"
 #include "wire/key_access.h"
 
@@ -19,7 +19,7 @@ std::optional<gateway::ObjectRecord> FindS3Object(const ObjectInfo& info) {
 // gateways delete data that still serves.
 bool IsInternalS3Record(const ObjectInfo& info, bool is_delete, bool is_key_absent) {
   const std::string& key = info.key;
-  if (!key.starts_with(kS3KeyPrefix)) return false;
+  if (FindS3Prefix(key).empty()) return false;
   if (key.starts_with(gateway::kBucketPrefix) || key.starts_with(gateway::kBucketCopyPrefix))
     return is_delete || !is_key_absent || !gateway::HasRecord(info);
   if (is_delete) return !key.starts_with(gateway::kObjectPrefix);
@@ -111,10 +111,13 @@ Result<Metadata> VersionRestorer::ConcatenateParts(const QuarantineItem& item, c
     hasher.Update(data.view());
     return WriteToUpload(upload, data);
   };
-  const std::vector<QuarantineItem> parts =
-      quarantine_.ListVersions(gateway::GetPartDataKey(object.upload_id, ""), /*includes_truncated=*/true).items;
+  const gateway::BucketIdentity bucket = gateway::ParseObjectKey(info.key).first;
+  std::map<std::string, std::vector<QuarantineItem>> items_by_prefix;  // A converted upload has two.
   for (const gateway::PartRecord& part : *manifest) {
-    const std::string key = gateway::GetPartDataKey(object.upload_id, part.data_id);
+    const std::string key = gateway::GetPartDataKey(bucket, object.upload_id, part.data_id);
+    const auto [entry, is_new] = items_by_prefix.try_emplace(key.substr(0, key.size() - part.data_id.size()));
+    if (is_new) entry->second = quarantine_.ListVersions(entry->first, /*includes_truncated=*/true).items;
+    const std::vector<QuarantineItem>& parts = entry->second;
     const auto quarantined = std::ranges::find_if(parts, [&](const QuarantineItem& other) {
       return other.version.record.key == key && other.version.record.kind == EntryKind::kPut &&
              !other.version.lacks_payload;

@@ -14,6 +14,10 @@ namespace {
 using testing::AnyOf;
 using testing::IsEmpty;
 
+UploadKeys GetUploadKeys(TestCluster& cluster, std::string upload_id) {
+  return UploadKeys::Make(cluster.client.Run(cluster.first.buckets.GetCurrent("bucket")), "clip", std::move(upload_id));
+}
+
 TEST(ConcurrencyTest, BucketDeletionNeverLosesAWriteThatWasAcknowledgedOrRead) {
   std::set<std::string> outcomes;
   RunSeeds([&](TestCluster& cluster, double failure_rate, uint64_t seed) {
@@ -76,7 +80,7 @@ TEST(ConcurrencyTest, CompletionIsAtomicAgainstAbortNewPartsAndTheSweeper) {
     if (seed % 2 == 0) cluster.Start(cluster.third.Abort(upload_id), abort);
     cluster.Start(TestGateway::GetOutcome(cluster.third.WritePart(upload_id, 2, seed % 3 == 0 ? "other" : "second")),
                   part);
-    cluster.Start(TestGateway::GetOutcome(cluster.third.Sweep(3, 1h)), sweep);
+    cluster.Start(TestGateway::GetOutcome(cluster.third.Sweep(3, 1h, 10s)), sweep);
     client.RunSteps();
     client.failure_rate = 0;
     client.Run(cluster.first.Sweep(4));
@@ -91,12 +95,8 @@ TEST(ConcurrencyTest, CompletionIsAtomicAgainstAbortNewPartsAndTheSweeper) {
     }
     EXPECT_TRUE(abort != kOk || read == "NoSuchKey");
     EXPECT_THAT(read, AnyOf("first,second", "NoSuchKey"));
-    // Only the upload's record and the two parts remain.
-    EXPECT_EQ(cluster.GetKeys(kUploadPrefix).size(), read == "NoSuchKey" ? 0 : 3);
-    EXPECT_THAT(cluster.GetKeys(kUploadIndexPrefix), IsEmpty());
-    if (failure_rate == 0 && read == "NoSuchKey") {
-      EXPECT_THAT(cluster.GetKeys(kObjectPrefix), IsEmpty());
-    }
+    // Only the object, the two parts and their records remain.
+    EXPECT_EQ(cluster.GetDataKeys().size(), read == "NoSuchKey" ? 0 : 5);
   });
   EXPECT_THAT(outcomes, testing::IsSupersetOf({"OK NoSuchUpload", "NoSuchUpload OK", "InvalidPart ", "OK "}));
 }
@@ -109,9 +109,7 @@ TEST(ConcurrencyTest, DelayedCompletionAppliesOnceAndNeverRefersToReclaimedParts
     client.after_write = [&] {
       cluster.ExpectNoMissingPart();
       for (const std::string& key : cluster.GetKeys(kObjectPrefix)) {
-        const ObjectInfo& info = client.objects.at(key).info;
-        const StoredObject object = StoredObject::Decode(info);
-        if (!object.record.placeholder && !IsTentative(info)) published_versions.insert(object.version);
+        published_versions.insert(client.objects.at(key).info.version);
       }
     };
     const auto delete_and_reclaim = [&]() -> Task<> {
@@ -139,35 +137,22 @@ TEST(ConcurrencyTest, DelayedCompletionAppliesOnceAndNeverRefersToReclaimedParts
   });
 }
 
-bool HasTentativeObject(const TestCluster& cluster) {
-  return std::ranges::any_of(cluster.client.objects, [](const auto& item) { return IsTentative(item.second.info); });
-}
+bool HasObject(const TestCluster& cluster) { return !cluster.GetKeys(kObjectPrefix).empty(); }
 
-TEST(ConcurrencyTest, CompletionThatWasReadIsNeitherRepeatedNorAborted) {
-  TestCluster cluster;
-  FakeClient& client = cluster.client;
-  const std::string upload_id = client.Run(cluster.first.PrepareUpload());
-  const auto is_written = [&] { return HasTentativeObject(cluster); };
-  ASSERT_EQ(cluster.RunUntilCrash(cluster.first.Complete(upload_id), is_written), "InternalError");
-  EXPECT_EQ(client.Run(cluster.second.Get()), "first,second");
-  EXPECT_FALSE(is_written());
-  client.Run(cluster.second.Put("newer"));
-  EXPECT_EQ(client.Run(cluster.third.Abort(upload_id)), "NoSuchUpload");
-  EXPECT_EQ(client.Run(cluster.third.Complete(upload_id)), kOk);
-  client.Run(cluster.third.Sweep(2, 1h, 1h));
-  EXPECT_EQ(client.Run(cluster.third.Complete(upload_id)), kOk);
-  EXPECT_EQ(client.Run(cluster.third.Get()), "newer");
-}
-
-TEST(ConcurrencyTest, CompletionThatWasOverwrittenUnseenLeavesTheUploadOpen) {
-  TestCluster cluster;
-  FakeClient& client = cluster.client;
-  const std::string upload_id = client.Run(cluster.first.PrepareUpload());
-  cluster.RunUntilCrash(cluster.first.Complete(upload_id), [&] { return HasTentativeObject(cluster); });
-  client.Run(cluster.second.Put("newer"));
-  EXPECT_EQ(client.Run(cluster.third.Abort(upload_id)), kOk);
-  EXPECT_EQ(client.Run(cluster.third.Complete(upload_id)), "NoSuchUpload");
-  EXPECT_EQ(client.Run(cluster.third.Get()), "newer");
+TEST(ConcurrencyTest, InterruptedCompletionIsNeitherRepeatedNorAborted) {
+  for (const bool is_read : {false, true}) {
+    TestCluster cluster;
+    FakeClient& client = cluster.client;
+    const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+    cluster.RunUntilCrash(cluster.first.Complete(upload_id), [&] { return HasObject(cluster); });
+    EXPECT_TRUE(!is_read || client.Run(cluster.second.Get()) == "first,second");
+    client.Run(cluster.second.Put("newer"));
+    EXPECT_EQ(client.Run(cluster.third.Abort(upload_id)), "NoSuchUpload");
+    EXPECT_EQ(client.Run(cluster.third.Complete(upload_id)), kOk);
+    client.Run(cluster.third.Sweep(2, 1h, 1h));
+    EXPECT_EQ(client.Run(cluster.third.Complete(upload_id)), kOk);
+    EXPECT_EQ(client.Run(cluster.third.Get()), "newer");
+  }
 }
 
 TEST(ConcurrencyTest, ExactlyOneOfCompletionAndAbortSucceedsDespitePuts) {
@@ -179,7 +164,7 @@ TEST(ConcurrencyTest, ExactlyOneOfCompletionAndAbortSucceedsDespitePuts) {
     client.failure_rate = failure_rate;
     bool started = false;
     client.after_write = [&] {
-      if (!HasTentativeObject(cluster) || std::exchange(started, true)) return;
+      if (!HasObject(cluster) || std::exchange(started, true)) return;
       cluster.Start(cluster.second.Put("newer"), results[2]);
       cluster.Start(cluster.third.Abort(upload_id), results[1]);
     };
@@ -204,7 +189,8 @@ TEST(ConcurrencyTest, CompletionNeverUsesAPartWhoseReplacementSucceededOrWasList
     if (completion != kOk) return;
     EXPECT_NE(part, kOk);
     refusal_count += static_cast<size_t>(part == "NoSuchUpload");
-    const auto listed = DecodeRecord<PartRecord>(client.objects.at(GetPartKey(upload_id, 2)).info);
+    const auto listed =
+        DecodeRecord<PartRecord>(client.objects.at(GetUploadKeys(cluster, upload_id).GetPartKey(2)).info);
     EXPECT_EQ(listed.content.md5, ComputeDigest(Algorithm::kMd5, "second"));
   });
   EXPECT_GT(refusal_count, 0);
@@ -246,21 +232,28 @@ TEST(ConcurrencyTest, ConditionalPutDoesNotSupersedeACompletion) {
 }
 
 TEST(ConcurrencyTest, PartThatACompletionUsedIsNeverRefused) {
-  TestCluster cluster;
-  FakeClient& client = cluster.client;
-  const std::string upload_id = client.Run(cluster.first.PrepareUpload());
-  const std::string upload_key = GetUploadKey(upload_id);
-  const Object open_record = client.objects.at(upload_key);
-  client.Run(cluster.second.Complete(upload_id));
-  client.Run(cluster.second.Delete());
-  client.Run(cluster.second.Sweep(1, 1h, 1h));
-  // The completion, the delete and the sweep all take place between the write of the part's record and its check.
-  const Object released_record = std::exchange(client.objects.at(upload_key), open_record);
-  client.objects.erase(GetPartKey(upload_id, 2));
-  client.after_write = [&] {
-    if (client.objects.contains(GetPartKey(upload_id, 2))) client.objects.at(upload_key) = released_record;
-  };
-  EXPECT_EQ(client.Run(TestGateway::GetOutcome(cluster.first.WritePart(upload_id, 2, "second"))), "InternalError");
+  size_t use_count = 0;
+  RunSeeds([&](TestCluster& cluster, double /*failure_rate*/, uint64_t /*seed*/) {
+    FakeClient& client = cluster.client;
+    const ObjectRecord object;
+    const std::string upload_id = client.Run(cluster.first.uploads.Create(GetName(), object));
+    client.Run(cluster.first.WritePart(upload_id, 1, "first,"));
+    std::string part;
+    std::string completion;
+    const auto complete_and_reclaim = [&]() -> Task<std::string> {
+      std::string result = "InvalidPart";
+      while (result == "InvalidPart") result = co_await cluster.second.Complete(upload_id);
+      co_await cluster.second.Delete();
+      co_await cluster.second.Sweep(1);
+      co_return result;
+    };
+    cluster.Start(TestGateway::GetOutcome(cluster.first.WritePart(upload_id, 2, "second")), part);
+    cluster.Start(complete_and_reclaim(), completion);
+    client.RunSteps();
+    use_count += static_cast<size_t>(completion == kOk);
+    EXPECT_EQ(part, kOk);
+  });
+  EXPECT_EQ(use_count, kSeedCount);
 }
 
 TEST(ConcurrencyTest, CompletionThatRevealedANewPartIsNotContradicted) {
@@ -280,7 +273,7 @@ TEST(ConcurrencyTest, CompletionRefusesAPartWhoseBytesWereLost) {
   FakeClient& client = cluster.client;
   client.Run(cluster.first.Put("intact"));
   const std::string upload_id = client.Run(cluster.first.PrepareUpload());
-  client.LoseKey(cluster.GetKeys(GetPartDataKey(upload_id, "")).at(0));
+  client.LoseKey(cluster.GetKeys(kPartDataPrefix).at(0));
   EXPECT_EQ(client.Run(cluster.first.Complete(upload_id)), "InvalidPart");
   EXPECT_EQ(client.Run(cluster.first.Get()), "intact");
 }
@@ -340,12 +333,16 @@ TEST(ConcurrencyTest, ExactlyOneOfSeveralConditionalWritesSucceeds) {
   EXPECT_THAT(winners, testing::IsSupersetOf({"first,second", "a", "b"}));
 }
 
-TEST(RequestCostTest, WritesAndCompletionsListNothingAndShareBucketReads) {
+TEST(RequestCostTest, WritesAndUploadsListOneGroupAtMostAndShareBucketReads) {
   TestCluster cluster;
   FakeClient& client = cluster.client;
   client.list_count = 0;  // A creation before the first sweep lists the buckets.
   EXPECT_EQ(client.Run(cluster.first.Complete(client.Run(cluster.first.PrepareUpload()))), kOk);
   EXPECT_EQ(client.Run(cluster.first.Get({5, 3})), ",se");
+  const OpenUpload upload =
+      client.Run(cluster.first.uploads.GetOpen(GetName(), client.Run(cluster.first.PrepareUpload())));
+  EXPECT_EQ(client.Run(cluster.first.uploads.ListParts(upload, 0, 10)).objects.size(), 2);
+  EXPECT_EQ(client.Run(cluster.first.Abort(upload.keys.id)), kOk);
   client.read_counts.clear();
   std::vector<std::string> results(1000);
   for (std::string& result : results) cluster.Start(cluster.first.Put("data"), result);
@@ -402,26 +399,26 @@ TEST(KeyListingTest, UploadsAreInTheOrderOfKeysAndThenIds) {
     FakeClient client(seed);
     client.max_page_size = seed % 2 == 0 ? 1 : 1 + random() % 20;
     Storage storage(client, client);
-    KeyQuery query{"u/", draw_text(0, 2), draw_text(0, 2), draw_text(0, 3), 1 + random() % (seed % 3 == 0 ? 200 : 6)};
+    const BucketIdentity bucket{"bucket", "id"};
+    KeyQuery query{bucket.GetKeyPrefix(kOpenUploadPrefix), draw_text(0, 2), draw_text(0, 2), draw_text(0, 3),
+                   1 + random() % (seed % 3 == 0 ? 200 : 6)};
     std::set<std::pair<std::string, std::string>> expected;
     for (int count = 0; count < 150; ++count) {
       const std::string key = draw_text(1, 4);
       const std::string id = client.GenerateRandomHex(kUploadIdSize / 2);
-      const std::string native_key = fmt::format("u/{}{}{}", key, '\0', id);
+      const std::string native_key = UploadKeys::Make(bucket, key, id).GetOpenKey(key);
       client.objects[native_key].info.key = native_key;
       const CommonPrefixRule rule{query.prefix, query.delimiter};
       if (!key.starts_with(query.prefix) || rule.GetEntryName(key) <= query.marker) continue;
-      if (!rule.FindCommonPrefix(key).empty() && id < "8") continue;
       expected.emplace(rule.GetEntryName(key), rule.FindCommonPrefix(key).empty() ? id : "");
     }
-    const auto is_active = [](std::string upload_id) -> Task<bool> { co_return upload_id >= "8"; };
     std::vector<std::pair<std::string, std::string>> listed;
     for (KeyPage page{.truncated = true}; page.truncated;) {
-      page = client.Run(ListUploadKeys(storage, query, listed.empty() ? "" : listed.back().second, is_active));
+      page = client.Run(ListOpenUploads(storage, query, listed.empty() ? "" : listed.back().second));
       ASSERT_LE(page.entries.size(), query.max_count);
       ASSERT_FALSE(page.truncated && page.entries.empty());
       for (const KeyEntry& entry : page.entries) {
-        listed.emplace_back(query.marker = entry.key, entry.info ? ExtractUploadId(entry.info->key) : "");
+        listed.emplace_back(query.marker = entry.key, entry.info ? UploadKeys::Parse(entry.info->key).id : "");
       }
     }
     ASSERT_THAT(listed, testing::ElementsAreArray(expected)) << "seed " << seed;

@@ -127,8 +127,6 @@ Status RunGateway(const GatewayOptions& options) {
                       static_cast<double>(usage.waiter_count));
       writer.AddCounter("kaskade_s3_dropped_connections_total", "S3 connections closed at once, without a response",
                         static_cast<double>(counts.dropped_count));
-      writer.AddCounter("kaskade_s3_swept_keys_total", "Native objects that this gateway's sweeper deleted",
-                        static_cast<double>(background->GetSweeper().GetDeletedKeyCount()));
       background->WriteMetrics(writer);
     });
     if (!endpoint.ok()) return endpoint.status();

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "gateway/buckets/bucket_sweeper.h"
 #include "gateway/http/http_server.h"
 #include "gateway/lifecycle/delayed_cursors.h"
-#include "gateway/multipart/sweeper.h"
 
 namespace kaskade::gateway {
 

@@ -17,7 +17,6 @@ struct Context {
   Storage& storage;
   BucketCatalog& buckets;
   MultipartStore& uploads;
-  RecentPuts* recent_puts = nullptr;
   PutSequencer* put_sequencer = nullptr;
   ConfigurationCache* configurations = nullptr;
   const S3Credential* credential = nullptr;  // Null for an unsigned request.

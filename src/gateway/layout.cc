@@ -13,8 +13,16 @@ std::pair<BucketIdentity, std::string> ParseObjectKey(std::string_view native_ke
   return {bucket, std::string(rest)};
 }
 
-std::string GetIntentKey(std::string_view object_key) {
-  return GetUploadKey(EncodeHex(ComputeDigest(Algorithm::kMd5, object_key))) + "i";
+std::string MakeObjectTag(const ObjectRecord& record) {
+  return FormatEtag(record.content, record.part_count).replace(0, 1, kObjectTagPrefix);
+}
+
+Metadata EncodeObjectRecord(const ObjectRecord& record) {
+  Metadata metadata = EncodeRecord(record);
+  // Conditions compare the times of an object's versions, so those must not decrease.
+  metadata.try_emplace(kMonotonicTimeMetadataName);
+  metadata.try_emplace(kTagMetadataName, MakeObjectTag(record));
+  return metadata;
 }
 
 std::string FormatEtag(const Content& content, uint32_t part_count) {

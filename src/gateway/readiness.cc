@@ -12,8 +12,22 @@ constexpr size_t kSampleSize = 9;
 // Longer than a failover of a group, which must not take every gateway out of service.
 constexpr Duration kReadTimeout = 2s;
 constexpr Duration kResultLifetime = 250ms;
+constexpr Duration kUpgradePollInterval = 200ms;
+constexpr std::string_view kUnfinishedUpgradeText = "it serves requests only after `kaskade finish-upgrade`";
 
 }  // namespace
+
+Task<> WaitForFinishedUpgrade(Storage& storage) {
+  try {
+    while (true) {
+      const bool supports_batches = co_await storage.CheckBatchSupport();
+      if (supports_batches) co_return;
+      co_await storage.SleepUntil(storage.GetExecutor().ReadClock().now + kUpgradePollInterval);
+    }
+  } catch (const S3Error& error) {
+    throw S3Error(kServiceUnavailable, "The gateway is not ready: {} ({}).", kUnfinishedUpgradeText, error.what());
+  }
+}
 
 bool IsReadinessRequest(const HttpRequest& http, const std::vector<std::string>& domains) {
   std::string_view query = http.target;
@@ -28,10 +42,10 @@ Task<HttpResponse> ReadinessProbe::GetResponse() {
     co_await waiters_.Wait();
   }
   HttpResponse response;
-  response.status = is_ready_ ? 200 : 503;
+  response.status = failure_.empty() ? 200 : 503;
   response.AddHeader("Content-Type", "text/plain");
   response.AddHeader("Cache-Control", "no-store");
-  response.body = is_ready_ ? "ready\n" : "not ready: most of the sampled groups do not answer\n";
+  response.body = failure_.empty() ? "ready\n" : fmt::format("not ready: {}\n", failure_);
   co_return response;
 }
 
@@ -40,9 +54,10 @@ Task<> ReadinessProbe::RunProbe() {
   for (size_t index = 0; index < kSampleSize; ++index) reads.Start(ReadSampleKey(index));
   try {
     co_await reads.WaitForSuccesses(kSampleSize / 2 + 1);
-    is_ready_ = true;
+    const bool supports_batches = co_await storage_.CheckBatchSupport();
+    failure_ = supports_batches ? "" : kUnfinishedUpgradeText;
   } catch (const S3Error&) {
-    is_ready_ = false;
+    failure_ = "most of the sampled groups do not answer";
   }
   expiry_time_ = storage_.GetExecutor().ReadClock().now + kResultLifetime;
   is_running_ = false;

@@ -6,6 +6,10 @@
 
 namespace kaskade::gateway {
 
+// Returns once the cluster supports batches, so that a switch from older gateways only delays requests. Throws
+// ServiceUnavailable if the request is cancelled first, as at its timeout.
+Task<> WaitForFinishedUpgrade(Storage& storage);
+
 // Whether `http` is an unsigned GET or HEAD of /_ready, other than for a virtual host's object with that key.
 bool IsReadinessRequest(const HttpRequest& http, const std::vector<std::string>& domains);
 
@@ -25,7 +29,7 @@ class ReadinessProbe {
   Storage& storage_;
   WaitList waiters_;
   bool is_running_ = false;
-  bool is_ready_ = false;
+  std::string_view failure_;                  // Empty if the last probe has succeeded.
   TimePoint expiry_time_ = TimePoint::min();  // Of `is_ready_`.
 };
 

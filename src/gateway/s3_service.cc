@@ -125,6 +125,8 @@ Task<HttpResponse> S3Service::RunRequest(RequestRecord& record, ByteSource& http
   ValidateRequest(*operation, request);
   record.operation = operation->name;
 
+  co_await WaitForFinishedUpgrade(storage_);
+
   const std::optional<ObjectName> public_object = AuthorizeRequest(credential.get(), *operation, request);
   if (public_object) co_await AuthorizePublicRead(configurations_, *public_object);
 
@@ -138,7 +140,6 @@ Task<HttpResponse> S3Service::RunRequest(RequestRecord& record, ByteSource& http
                   storage_,
                   buckets_,
                   uploads_,
-                  &recent_puts_,
                   &shared_.put_sequencer,
                   &configurations_,
                   credential.get()};

@@ -52,7 +52,6 @@ class S3Service final : public HttpHandler {
   BucketCatalog buckets_;
   ConfigurationCache configurations_;
   MultipartStore uploads_;
-  RecentPuts recent_puts_;
   ReadinessProbe readiness_;
   Authenticator authenticator_;
   const std::string request_id_prefix_;

@@ -9,6 +9,7 @@ namespace kaskade::gateway {
 namespace {
 
 constexpr int kMaxBackoffAttempts = 256;
+constexpr uint32_t kGroupPageSize = 10'000;
 constexpr Duration kMaxBackoff = 400ms;
 
 [[noreturn]] void ThrowError(const Status& status) {
@@ -43,6 +44,10 @@ std::optional<T> GetOptionalValue(Result<T> result) {
   return GetValue(std::move(result));
 }
 
+WriteResult MakeWriteResult(const Result<Version>& result) {
+  return {GetOptionalValue(result), result.ok() ? std::nullopt : result.status().failed_condition()};
+}
+
 void RecordProgress(RequestScope* scope) {
   if (scope != nullptr) scope->RecordProgress();
 }
@@ -61,8 +66,8 @@ Task<std::optional<ObjectInfo>> Storage::Head(std::string key) {
   co_return info;
 }
 
-Task<std::optional<Object>> Storage::Get(std::string key) {
-  Completion<Result<Object>> get(executor_, [&](auto done) { client_.Get(std::move(key), {}, std::move(done)); });
+Task<std::optional<Object>> Storage::Get(std::string key, ByteRange range) {
+  Completion<Result<Object>> get(executor_, [&](auto done) { client_.Get(std::move(key), range, std::move(done)); });
   co_return GetOptionalValue(co_await get);
 }
 
@@ -76,20 +81,39 @@ Task<std::optional<Version>> Storage::Put(std::string key, Bytes data, Metadata 
 Task<bool> Storage::Delete(std::string key, Condition condition) {
   Completion<Result<Version>> deletion(executor_,
                                        [&](auto done) { client_.Delete(std::move(key), condition, std::move(done)); });
-  co_return GetOptionalValue(co_await deletion).has_value();
+  const bool is_deleted = GetOptionalValue(co_await deletion).has_value();
+  deleted_key_count_ += static_cast<uint64_t>(is_deleted);
+  co_return is_deleted;
+}
+
+Task<WriteResult> Storage::PutBatch(std::string key, Bytes data, Metadata metadata, Batch batch) {
+  Completion<Result<Version>> put(executor_, [&](auto done) {
+    client_.Put(std::move(key), std::move(data), {std::move(metadata), Condition(), std::move(batch)}, std::move(done));
+  });
+  co_return MakeWriteResult(co_await put);
+}
+
+Task<WriteResult> Storage::DeleteBatch(std::string key, Batch batch) {
+  Completion<Result<Version>> deletion(
+      executor_, [&](auto done) { client_.Delete(std::move(key), Condition(), std::move(batch), std::move(done)); });
+  co_return MakeWriteResult(co_await deletion);
 }
 
 Task<ListPage> Storage::List(std::string prefix, std::string start_after, uint32_t limit, std::string delimiter) {
-  Completion<Result<ListPage>> list(executor_, [&](auto done) {
-    client_.ListDelimited({std::move(prefix), std::move(start_after), limit}, std::move(delimiter), std::move(done));
-  });
+  return List({std::move(prefix), std::move(start_after), limit}, std::move(delimiter));
+}
+
+Task<ListPage> Storage::List(ListOptions options, std::string delimiter) {
+  Completion<Result<ListPage>> list(
+      executor_, [&](auto done) { client_.ListDelimited(std::move(options), std::move(delimiter), std::move(done)); });
   co_return GetValue(co_await list);
 }
 
-Task<std::vector<ObjectInfo>> Storage::ListAll(std::string prefix) {
+Task<std::vector<ObjectInfo>> Storage::ListAll(std::string prefix, std::optional<uint64_t> hash) {
   std::vector<ObjectInfo> objects;
-  for (std::string cursor;; cursor = objects.back().key) {
-    ListPage page = co_await List(prefix, cursor, 1000);
+  ListOptions options{.prefix = std::move(prefix), .limit = hash ? kGroupPageSize : 1000, .hash = hash};
+  for (;; options.start_after = objects.back().key) {
+    ListPage page = co_await List(options);
     std::ranges::move(page.objects, std::back_inserter(objects));
     if (!page.truncated || page.objects.empty()) co_return objects;
   }
@@ -99,6 +123,18 @@ Task<KeyLocation> Storage::Locate(std::string key) {
   Completion<Result<KeyLocation>> location(executor_,
                                            [&](auto done) { client_.Locate(std::move(key), std::move(done)); });
   co_return GetValue(co_await location);
+}
+
+Task<bool> Storage::CheckBatchSupport() {
+  if (supports_batches_) co_return true;
+  const std::string key = executor_.GenerateRandomHex(8);
+  KeyLocation location = co_await Locate(key);
+  if (!location.supports_batches) {
+    co_await Head(key);  // An idle client learns of a newer map from the replies of nodes.
+    location = co_await Locate(key);
+  }
+  supports_batches_ = supports_batches_ || location.supports_batches;
+  co_return supports_batches_;
 }
 
 Task<bool> Storage::MayBeRolledBack(const ObjectInfo& info) {
@@ -144,10 +180,11 @@ Task<> Storage::WriteChunk(Upload& upload, Bytes data) {
   RecordProgress(scope);
 }
 
-Task<std::optional<Version>> Storage::FinishUpload(Upload& upload, Metadata metadata, Condition condition) {
-  Completion<Result<Version>> finish(
-      executor_, [&](auto done) { upload.Finish({std::move(metadata), condition}, std::move(done)); });
-  co_return GetOptionalValue(co_await finish);
+Task<WriteResult> Storage::FinishUpload(Upload& upload, Metadata metadata, Batch batch) {
+  Completion<Result<Version>> finish(executor_, [&](auto done) {
+    upload.Finish({std::move(metadata), Condition(), std::move(batch)}, std::move(done));
+  });
+  co_return MakeWriteResult(co_await finish);
 }
 
 Task<> Storage::SleepUntil(std::chrono::steady_clock::time_point time) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -26,6 +27,17 @@ inline Condition RequireVersion(std::optional<Version> version) {
   return version ? Condition{Condition::Kind::kVersionEquals, *version} : Condition{Condition::Kind::kAbsent};
 }
 
+// The same for `key`, in a batch.
+inline KeyCondition RequireKeyVersion(std::string key, std::optional<Version> version) {
+  return {std::move(key), version ? KeyCondition::Kind::kVersionEquals : KeyCondition::Kind::kAbsent,
+          version.value_or(Version())};
+}
+
+struct WriteResult {
+  std::optional<Version> version;           // Unset if a condition has failed, or the key of a delete was absent.
+  std::optional<uint8_t> failed_condition;  // An index into Batch::conditions.
+};
+
 struct OpenedDownload {
   std::shared_ptr<Download> download;
   Bytes first_chunk;
@@ -42,17 +54,26 @@ class Storage {
   // Returns the unit of timeouts that must grow with the network's delay: the least duration of the latest calls of
   // Head, which an outage of some groups does not raise, limited to the range from 100 ms to 1 s.
   Duration GetReadLatency() const { return std::clamp<Duration>(std::ranges::min(read_durations_), 100ms, 1s); }
+  // Returns the number of keys that Delete has deleted. Thread-safe.
+  uint64_t GetDeletedKeyCount() const { return deleted_key_count_; }
 
   Task<std::optional<ObjectInfo>> Head(std::string key);
-  Task<std::optional<Object>> Get(std::string key);
+  Task<std::optional<Object>> Get(std::string key, ByteRange range = ByteRange());
   Task<std::optional<Version>> Put(std::string key, Bytes data, Metadata metadata, Condition condition = Condition());
   Task<bool> Delete(std::string key, Condition condition = Condition());
+  // Put and Delete with a batch.
+  Task<WriteResult> PutBatch(std::string key, Bytes data, Metadata metadata, Batch batch);
+  Task<WriteResult> DeleteBatch(std::string key, Batch batch);
   // Sends a request to every node.
   Task<ListPage> List(std::string prefix, std::string start_after, uint32_t limit,
                       std::string delimiter = std::string());
-  Task<std::vector<ObjectInfo>> ListAll(std::string prefix);
+  Task<ListPage> List(ListOptions options, std::string delimiter = std::string());
+  // With `hash`, it lists only the group of that hash.
+  Task<std::vector<ObjectInfo>> ListAll(std::string prefix, std::optional<uint64_t> hash = std::nullopt);
   // Sends no request.
   Task<KeyLocation> Locate(std::string key);
+  // Returns whether the cluster's upgrade is finished. Once that is true, it sends no request.
+  Task<bool> CheckBatchSupport();
   // Whether a later write of the key of `info` may have been lost with its group. Sends no request.
   Task<bool> MayBeRolledBack(const ObjectInfo& info);
 
@@ -61,7 +82,7 @@ class Storage {
 
   std::shared_ptr<Upload> StartUpload(std::string key) { return client_.StartUpload(std::move(key)); }
   Task<> WriteChunk(Upload& upload, Bytes data);
-  Task<std::optional<Version>> FinishUpload(Upload& upload, Metadata metadata, Condition condition);
+  Task<WriteResult> FinishUpload(Upload& upload, Metadata metadata, Batch batch);
 
   Task<> SleepUntil(std::chrono::steady_clock::time_point time);
   // Call before each attempt, counted from 0, of a request that other writers can interrupt. Sleeps for a random time
@@ -77,6 +98,8 @@ class Storage {
   Executor& executor_;
   std::array<Duration, 4> read_durations_{};
   size_t read_count_ = 0;
+  bool supports_batches_ = false;
+  std::atomic<uint64_t> deleted_key_count_ = 0;
 };
 
 }  // namespace kaskade::gateway

@@ -166,10 +166,11 @@ class Cluster:
             return list(pool.map(lambda group: self.run_json("explain", group), range(group_count)))
 
     @contextlib.contextmanager
-    def suspend_next_write(self, group: int) -> Iterator[Callable[[], object]]:
+    def suspend_next_write(self, group: int, sync_delay_ms: int = 0) -> Iterator[Callable[[], object]]:
         """Blocks all syncs of the members of `group` during the `with` block, so that it commits nothing.
 
-        Yields a function that waits until the primary has appended a new entry.
+        Yields a function that waits until the primary has appended a new entry. Earlier releases cannot block a disk,
+        so for them `sync_delay_ms` slows it.
         """
 
         def get_last_index() -> int:
@@ -177,7 +178,10 @@ class Cluster:
 
         targets = [f"node:{member['node']}" for member in self.run_json("explain", group)["members"]]
         for target in targets:
-            self.apply_fault("block-disk", target)
+            if sync_delay_ms:
+                self.apply_fault("slow-disk", target, sync_delay_ms=sync_delay_ms)
+            else:
+                self.apply_fault("block-disk", target)
         last_index = get_last_index()
         yield lambda: wait_until(lambda: get_last_index() > last_index, f"group {group} appends an entry")
         for target in targets:

@@ -28,7 +28,8 @@ from cluster.stored_testbeds import (
 )
 from promises.stores import CAPACITY_BYTES as SEGMENT_LIMITING_CAPACITY_BYTES
 from promises.stores import collect_segments, read_format_version
-from s3.endpoint import Endpoint, start_upload
+from s3.endpoint import Endpoint, run_gateway, start_upload
+from s3.stored_uploads import NO_SWEEP, write_uploads
 
 SETTLE_TIME_S = 5  # For the next checkpoint, map backup and notice of a commit.
 
@@ -116,6 +117,15 @@ def record_s3_deletions(name: str) -> None:
         archive_testbed(cluster, name)
 
 
+def record_s3_uploads(name: str) -> None:
+    with Cluster() as cluster:
+        cluster.start(nodes=3, groups=1, s3=True)
+        with run_gateway(cluster, NO_SWEEP) as (endpoint, _):
+            write_uploads(cluster, endpoint.create_client())
+        cluster.stop()
+        archive_testbed(cluster, name)
+
+
 def record_fork(name: str, filler_count: int, overwrites_fillers: bool = False) -> None:
     """All but node 1 return to a time before the puts of b"second", and continue without that node."""
     with Cluster() as cluster:
@@ -165,6 +175,7 @@ RECORDERS: dict[str, Callable[[str], None]] = {
     "moved-payload": record_moved_payload,
     "power-cut": record_power_cut,
     "s3-deletions": record_s3_deletions,
+    "s3-uploads": record_s3_uploads,
     "fork-5000": functools.partial(record_fork, filler_count=5000),
     "fork-25000": functools.partial(record_fork, filler_count=25_000),
     "fork-overwritten": functools.partial(record_fork, filler_count=25_000, overwrites_fillers=True),

@@ -108,9 +108,10 @@ def test_a_cluster_that_a_release_stored_opens(format_version, source):
         assert {key: deployment.get_object(key) for key in expected_objects} == expected_objects
         nodes = deployment.run_json("status")["nodes"]
         assert [(node["generation"], node["in"]) for node in nodes] == [(1, node != 5) for node in INITIAL_NODES]
+        wait_until(lambda: deployment.run_json("status")["epoch"] >= FIRST_BALLOT_EPOCH, "an epoch with ballots")
+        deployment.run("finish-upgrade", "--yes")
         with open_s3_client(deployment) as s3:
             verify_s3_objects(s3)
-        wait_until(lambda: deployment.run_json("status")["epoch"] >= FIRST_BALLOT_EPOCH, "an epoch with ballots")
 
 
 def test_a_node_refuses_disk_format_1_and_changes_no_file():

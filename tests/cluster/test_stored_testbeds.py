@@ -22,7 +22,8 @@ from cluster.stored_testbeds import (
 )
 from promises.faults import apply_faults, assert_no_damage_reports, assert_no_new_members
 from promises.preload import compile_library
-from s3.endpoint import get_outcome, run_gateway
+from s3.endpoint import get_outcome, list_part_data, run_gateway
+from s3.stored_uploads import FAST_SWEEP, NO_SWEEP, assert_uploads_are_converted
 from s3.test_clock_step import CLOCK_SOURCE
 
 
@@ -111,6 +112,7 @@ def test_last_modified_does_not_decrease_across_the_delete_of_a_stored_object(un
 @contextlib.contextmanager
 def run_gateway_of_started_cluster(cluster, *options):
     cluster.start()
+    wait_until(lambda: cluster.run("finish-upgrade", "--yes", check=False).returncode == OK, "the end of the upgrade")
     with run_gateway(cluster, *options) as (endpoint, _):
         yield endpoint.create_client()
 
@@ -118,8 +120,14 @@ def run_gateway_of_started_cluster(cluster, *options):
 def test_the_sweeper_deletes_the_parts_of_a_deleted_bucket(unstarted_cluster):
     cluster = unstarted_cluster
     with restore_testbed(cluster, "s3-deletions"):
-        with run_gateway_of_started_cluster(cluster, "--sweep-interval-s=1", "--reader-grace-period-s=1"):
-            wait_for_promise(lambda: b"/d" not in cluster.run("ls", ".s3/m/").stdout, "the parts stay")
+        with run_gateway_of_started_cluster(cluster, *FAST_SWEEP):
+            wait_for_promise(lambda: not list_part_data(cluster), "the parts stay")
+
+
+def test_multipart_uploads_are_converted(unstarted_cluster):
+    cluster = unstarted_cluster
+    with restore_testbed(cluster, "s3-uploads"), run_gateway_of_started_cluster(cluster, NO_SWEEP) as s3:
+        assert_uploads_are_converted(cluster, s3)
 
 
 @pytest.mark.parametrize(

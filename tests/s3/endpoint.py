@@ -181,6 +181,20 @@ def start_upload(s3: Any, bucket: str, key: str, parts: list[bytes]) -> tuple[di
     return upload, {**upload, "MultipartUpload": {"Parts": listed}}
 
 
+def list_part_data(cluster: Cluster, upload_id: str = "") -> list[str]:
+    """Returns the native keys of the bytes of all parts, or of those of one upload."""
+    keys = cluster.run("ls", ".s3/n/").stdout.decode().split()
+    keys += [key for key in cluster.run("ls", ".s3/m/").stdout.decode().split() if key.split("/")[3][:1] == "d"]
+    return [key for key in keys if upload_id in key]
+
+
+def has_upload_keys(cluster: Cluster, upload_id: str) -> bool:
+    """Whether any native key of the upload remains, apart from the result of its completion."""
+    prefixes = [os.fsdecode(b"\xff\xffkaskade-routed/.s3/%c/" % kind) for kind in b"agu"]
+    listings = b"".join(cluster.run("ls", prefix).stdout for prefix in prefixes)
+    return upload_id.encode() in listings or bool(list_part_data(cluster, upload_id))
+
+
 def get_outcome(method: Any, **parameters: Any) -> str:
     """Calls a method of a boto3 client, and returns "OK" or the error's code."""
     try:

@@ -10,7 +10,15 @@ from botocore.exceptions import ClientError
 
 from cluster.harness import fetch_metrics, wait_until
 from cluster.processes import read_peak_memory_bytes
-from s3.endpoint import MIB, create_certificate, expect_error, find_free_port, generate_bytes, run_gateway
+from s3.endpoint import (
+    MIB,
+    create_certificate,
+    expect_error,
+    find_free_port,
+    generate_bytes,
+    has_upload_keys,
+    run_gateway,
+)
 
 UNUSUAL_KEYS = ["a b+c%20d", "/lead//double/", "../up/./x", "<&>\"'?#=;", "line\r\nbreak\t", " ", "日本語/🎬", "k" * 1024]
 
@@ -126,8 +134,7 @@ def test_parts_of_abandoned_replaced_and_deleted_objects_are_reclaimed(s3_cluste
     s3.delete_object(Bucket=bucket, Key="deleted")
 
     def find_stored_uploads():
-        listing = s3_cluster.run("ls", ".s3/m/").stdout.decode()
-        return [key for key, upload in uploads.items() if upload["UploadId"] in listing]
+        return [key for key, upload in uploads.items() if has_upload_keys(s3_cluster, upload["UploadId"])]
 
     assert find_stored_uploads() == list(uploads)
     with run_gateway(s3_cluster, "--sweep-interval-s=1", "--upload-lifetime-s=1", "--reader-grace-period-s=1"):

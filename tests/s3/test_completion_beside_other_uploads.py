@@ -6,7 +6,7 @@ import os
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.markers import requires_rounds
 from s3.endpoint import get_outcome, run_gateway, start_upload
 from s3.test_overlapping_requests import repeat_in_background
@@ -49,18 +49,14 @@ def put_object(endpoint, bucket):
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "key", ["other", pytest.param("clip", marks=mark_known_issue("only a put supersedes it", is_certain=False))]
-)
+@pytest.mark.parametrize("key", ["other", "clip"])
 def test_multipart_uploads_do_not_starve_a_completion(s3, bucket, complete_uploads, key):
     with repeat_in_background(functools.partial(upload_object, s3, bucket, key), UPLOADER_COUNT):
         complete_uploads()
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "reads_upload", [False, pytest.param(True, marks=mark_known_issue("a read reopens the upload", is_certain=False))]
-)
+@pytest.mark.parametrize("reads_upload", [False, True])
 def test_puts_and_part_listings_do_not_starve_a_completion(endpoint, bucket, complete_uploads, reads_upload):
     def repeat_reads(upload_id):
         target = f"/{bucket}/clip" + (f"?uploadId={upload_id}" if reads_upload else "")
@@ -71,10 +67,7 @@ def test_puts_and_part_listings_do_not_starve_a_completion(endpoint, bucket, com
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "deleted_key",
-    ["other", pytest.param("clip", marks=mark_known_issue("a delete removes the superseding put", is_certain=False))],
-)
+@pytest.mark.parametrize("deleted_key", ["other", "clip"])
 def test_puts_and_deletes_do_not_starve_a_completion(endpoint, bucket, complete_uploads, deleted_key):
     def put_and_delete_object():
         put_object(endpoint, bucket)

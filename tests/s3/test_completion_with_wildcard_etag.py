@@ -4,7 +4,6 @@ import itertools
 
 import pytest
 
-from cluster.known_issues import mark_known_issue
 from s3.test_contended_completion import complete_beside_writes
 
 
@@ -13,10 +12,7 @@ def s3_cluster(start_module_cluster):
     return start_module_cluster(nodes=3, groups=4, s3=True, sync_delay_ms=30, network_delay_ms=1)
 
 
-@pytest.mark.parametrize(
-    "expected_etag",
-    [None, pytest.param("*", marks=mark_known_issue("these puts ignore the intent record", is_certain=False))],
-)
+@pytest.mark.parametrize("expected_etag", [None, "*"])
 def test_puts_of_new_contents_do_not_starve_a_completion(s3_cluster, endpoint, s3, bucket, expected_etag):
     counter = itertools.count()
 

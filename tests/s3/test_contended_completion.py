@@ -5,7 +5,6 @@ import hashlib
 
 import pytest
 
-from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from s3.endpoint import get_outcome, run_gateway, start_upload
 from s3.test_overlapping_requests import repeat_in_background
@@ -49,12 +48,3 @@ def test_continuous_writes_do_not_starve_a_completion(s3_cluster, endpoint, s3, 
 def test_puts_with_one_etag_do_not_starve_a_conditional_completion(s3_cluster, endpoint, s3, bucket):
     put_key = functools.partial(endpoint.send_signed, "PUT", f"/{bucket}/clip", {}, b"put")
     complete_beside_writes(s3_cluster, s3, bucket, put_key, expected_etag=f'"{hashlib.md5(b"put").hexdigest()}"')
-
-
-def test_intent_record_of_a_dead_gateway_does_not_block_conditional_puts(s3_cluster, endpoint, s3, bucket):
-    etag = s3.put_object(Bucket=bucket, Key="clip", Body=b"put")["ETag"]
-    object_key = s3_cluster.run_json("ls", f".s3/o/{bucket}/")["key"]
-    intent_key = f".s3/m/{hashlib.md5(object_key.encode()).hexdigest()}/i"
-    s3_cluster.put_object(intent_key, b"")
-    assert endpoint.send_signed("PUT", f"/{bucket}/clip", {"If-Match": etag}, b"next")[0] == 200
-    wait_until(lambda: not s3_cluster.run("ls", intent_key).stdout, "the deletion of the intent record")

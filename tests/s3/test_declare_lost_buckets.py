@@ -39,7 +39,7 @@ def restart_from_survivor(cluster, voters, change_bucket):
 
 
 def run_sweep(cluster):
-    """Waits for the end of one whole pass: each pass writes the sweeper's record 5 times."""
+    """Waits for the end of one whole pass: each pass writes the sweeper's record at least twice."""
     versions = set()
     with run_gateway(cluster, "--sweep-interval-s=1"):
         wait_until(lambda: versions.add(cluster.run_json("head", ".s3/sweep")["version"]) or len(versions) > 6, "sweep")

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import fill_file_system, get_data_directory, mount_tmpfs
 from s3.endpoint import Endpoint, get_outcome, run_gateway, start_upload
 
@@ -24,7 +24,6 @@ def cluster(unstarted_cluster):
         yield unstarted_cluster
 
 
-@mark_known_issue("exhausted disks refuse the abort of an interrupted completion over an object", is_certain=False)
 def test_interrupted_completion_can_be_aborted(cluster):
     s3 = Endpoint.from_cluster(cluster).create_client()
     s3.create_bucket(Bucket="clips")

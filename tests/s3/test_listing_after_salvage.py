@@ -10,7 +10,7 @@ from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory
 from promises.faults import apply_faults
-from s3.endpoint import Endpoint, get_outcome, run_gateway, start_upload
+from s3.endpoint import Endpoint, get_outcome, has_upload_keys, run_gateway, start_upload
 
 
 @pytest.fixture(scope="module")
@@ -55,7 +55,7 @@ def test_upload_over_a_salvaged_object_can_be_aborted(salvaged_bucket):
     upload, _ = start_upload(s3, "clips", find_unreadable_key(s3, keys), [b"part"])
     assert get_outcome(s3.abort_multipart_upload, **upload) == "OK"
     with run_gateway(cluster, "--sweep-interval-s=1", "--reader-grace-period-s=1"):
-        wait_until(lambda: not cluster.run("ls", f".s3/m/{upload['UploadId']}/").stdout, "the sweep of the upload")
+        wait_until(lambda: not has_upload_keys(cluster, upload["UploadId"]), "the sweep of the upload")
 
 
 def test_completion_replaces_a_salvaged_object(salvaged_bucket):

@@ -10,7 +10,7 @@ import pytest
 
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from s3.endpoint import format_header, get_outcome, run_gateway, start_upload
+from s3.endpoint import format_header, get_outcome, list_part_data, run_gateway, start_upload
 
 ROUND_COUNT = 30
 
@@ -101,7 +101,7 @@ def test_completion_can_be_repeated_after_its_parts_were_reclaimed(s3_cluster, s
     s3.complete_multipart_upload(**completion)
     s3.put_object(Bucket=bucket, Key="clip", Body=b"newer")
     with run_gateway(s3_cluster, "--sweep-interval-s=1", "--reader-grace-period-s=1"):
-        wait_until(lambda: not s3_cluster.run("ls", f".s3/m/{upload['UploadId']}/d").stdout, "the reclamation")
+        wait_until(lambda: not list_part_data(s3_cluster, upload["UploadId"]), "the reclamation")
         time.sleep(3)  # Further passes.
     assert_promise(get_outcome(s3.complete_multipart_upload, **completion) == "OK", "the repetition was refused")
     assert s3.get_object(Bucket=bucket, Key="clip")["Body"].read() == b"newer"
@@ -112,7 +112,7 @@ def test_completion_can_be_repeated_after_the_upload_lifetime(s3_cluster, s3, bu
     s3.complete_multipart_upload(**completion)
     s3.delete_object(Bucket=bucket, Key="clip")
     with run_gateway(s3_cluster, "--sweep-interval-s=1", "--reader-grace-period-s=1", "--upload-lifetime-s=1"):
-        wait_until(lambda: not s3_cluster.run("ls", f".s3/m/{upload['UploadId']}/d").stdout, "the reclamation")
+        wait_until(lambda: not list_part_data(s3_cluster, upload["UploadId"]), "the reclamation")
         time.sleep(4)  # Further passes.
     assert_promise(get_outcome(s3.complete_multipart_upload, **completion) == "OK", "the repetition was refused")
 
@@ -122,8 +122,7 @@ def test_abort_deletes_more_than_one_page_of_parts(s3_cluster, s3, bucket):
     with ThreadPoolExecutor(10) as pool:
         list(pool.map(lambda number: s3.upload_part(**upload, PartNumber=number, Body=b"part"), range(1, 551)))
     s3.abort_multipart_upload(**upload)
-    prefix = f".s3/m/{upload['UploadId']}/"
-    wait_until(lambda: s3_cluster.run("ls", prefix).stdout.split() == [prefix.encode()], "the deletion of the parts")
+    wait_until(lambda: not list_part_data(s3_cluster, upload["UploadId"]), "the deletion of the parts")
 
 
 def test_part_is_refused_if_its_bucket_was_deleted_during_its_body(endpoint, s3, bucket):

@@ -3,7 +3,7 @@
 import time
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.faults import apply_faults, wait_for_awaited_nodes
 from promises.markers import requires_rounds
 from s3.endpoint import MIB, Endpoint, generate_bytes, run_gateway, start_upload
@@ -43,6 +43,5 @@ def test_parts_are_deleted_after_a_power_cut(start_cluster):
 
 
 @requires_rounds
-@mark_known_issue("the sweeper takes the lineage of trust-disks for a loss", is_certain=False)
 def test_parts_are_deleted_after_trust_disks(start_cluster):
     assert_parts_are_deleted(start_cluster, uses_trust_disks=True)

@@ -7,7 +7,7 @@ import time
 
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, get_data_directory, keep_file_systems_full
-from s3.endpoint import MIB, generate_bytes, get_outcome, run_gateway, start_upload
+from s3.endpoint import MIB, generate_bytes, get_outcome, list_part_data, run_gateway, start_upload
 
 NODES = range(3)
 TIMEOUT_S = 10
@@ -29,11 +29,11 @@ def test_parts_are_deleted_on_filled_file_systems():
         completed, completion = start_upload(s3, "clips", "completed", parts)
         s3.complete_multipart_upload(**completion)
         unfinished, _ = start_upload(s3, "clips", "unfinished", parts)
+        prefix = list_part_data(cluster, completed["UploadId"])[0].rpartition("/")[0]
         cluster.wait_until_clean()
         stack.enter_context(keep_file_systems_full(directories, interval_s=0.05))
         time.sleep(3)  # The nodes measure their free space periodically.
         outcomes = {"delete": get_outcome(s3.delete_object, Bucket="clips", Key="completed")}
-        prefix = f".s3/m/{completed['UploadId']}/d"
         deadline = time.monotonic() + TIMEOUT_S
         while cluster.run("ls", prefix, "--timeout-s=3", check=False).stdout and time.monotonic() < deadline:
             time.sleep(0.5)

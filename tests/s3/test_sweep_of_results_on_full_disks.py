@@ -1,4 +1,4 @@
-"""The sweeper frees the parts of a deleted object on full disks, whatever expired records precede them."""
+"""The sweeper frees the parts of a deleted object on full disks, beside the results of many completions."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -7,7 +7,7 @@ from cluster.bulk_client import BulkClient
 from cluster.full_stores import fill_cluster
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from s3.endpoint import Endpoint, run_gateway, start_upload
+from s3.endpoint import Endpoint, list_part_data, run_gateway, start_upload
 
 SWEEP_OPTIONS = ("--sweep-interval-s=1", "--reader-grace-period-s=1")
 RECORD_COUNT = 600
@@ -28,21 +28,18 @@ def test_parts_are_deleted_on_full_disks(start_cluster):
         write_object(f"old-{index}")
         s3.delete_object(Bucket="clips", Key=f"old-{index}")
 
-    def count_keys(prefix):
-        return len(cluster.run("ls", prefix).stdout.split())
-
     with ThreadPoolExecutor(4) as executor:
         list(executor.map(write_and_delete_object, range(RECORD_COUNT)))
-    prefix = f".s3/m/{write_object('clip')}/d"
+    upload_id = write_object("clip")
     with run_gateway(cluster, *SWEEP_OPTIONS):
-        wait_until(lambda: count_keys(".s3/m/") == RECORD_COUNT + 2, "only the records of deleted objects remain")
+        wait_until(lambda: len(list_part_data(cluster)) == 1, "only the results of deleted objects remain")
     with BulkClient(cluster) as client:
         fill_cluster(client, 16, bytes(60_000))
     with run_gateway(cluster, *SWEEP_OPTIONS, "--upload-lifetime-s=5"):
         time.sleep(8)
         s3.delete_object(Bucket="clips", Key="clip")
         start_time = time.monotonic()
-        while count_keys(prefix) and time.monotonic() < start_time + TIMEOUT_S:
+        while list_part_data(cluster, upload_id) and time.monotonic() < start_time + TIMEOUT_S:
             time.sleep(0.5)
-        is_deleted = count_keys(prefix) == 0
+        is_deleted = not list_part_data(cluster, upload_id)
     assert_promise(is_deleted, f"the part remains {TIMEOUT_S} s after the delete, with a grace period of 1 s")

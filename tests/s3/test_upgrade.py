@@ -1,11 +1,14 @@
-"""Data that the gateway of KASKADE_RELEASED_BINARY stored, and both gateways side by side."""
+"""Data that the gateway of KASKADE_RELEASED_BINARY stored, and the switch from that gateway to this one."""
+
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from botocore.exceptions import ClientError
 
 from cluster.harness import wait_until
-from cluster.releases import requires_release, upgrade_monitors
+from cluster.releases import BINARIES, requires_release, upgrade_monitors
 from s3.endpoint import Endpoint, expect_error, run_gateway, start_upload
+from s3.stored_uploads import FAST_SWEEP, NO_SWEEP, assert_uploads_are_converted, write_uploads
 
 pytestmark = requires_release
 
@@ -19,41 +22,68 @@ def read_bucket(s3):
     return {key: s3.get_object(Bucket="clips", Key=key)["Body"].read() for key in keys}
 
 
-def test_buckets_objects_and_uploads_of_the_release(select_release, start_cluster):
+def upgrade_servers(cluster, select_release):
+    upgrade_monitors(cluster, select_release)
+    for node in range(3):
+        for action in ("stop", "restart"):
+            cluster.apply_fault(action, f"node:{node}")
+        cluster.wait_until_clean()
+    wait_until(lambda: cluster.run_json("status")["cluster_version"] == 2, "cluster version 2")
+
+
+def is_ready(endpoint):
+    return endpoint.send_request("GET", "/_ready", {})[0] == 200
+
+
+def test_a_new_gateway_waits_for_the_end_of_the_upgrade_and_then_serves_all_buckets(select_release, start_cluster):
     cluster = start_cluster(nodes=3, s3=True)
     old = Endpoint.from_cluster(cluster).create_client()
     old.create_bucket(Bucket="clips")
     old.create_bucket(Bucket="idle", CreateBucketConfiguration={"LocationConstraint": "eu-west-1"})
     old.put_object(Bucket="clips", Key="single", Body=b"single")
-    completed, deleted, unfinished = (prepare_completion(old, key) for key in ("multi", "deleted", "open"))
-    for completion in (completed, deleted):
-        old.complete_multipart_upload(**completion)
-    old.delete_object(Bucket="clips", Key="deleted")
-    buckets = old.list_buckets()["Buckets"]
-
-    select_release("new")
-    with run_gateway(cluster, "--sweep-interval-s=1", "--reader-grace-period-s=1") as (endpoint, _):
+    upgrade_servers(cluster, select_release)
+    stored_keys = cluster.run("ls", ".s3/").stdout
+    with run_gateway(cluster, *FAST_SWEEP) as (endpoint, _), ThreadPoolExecutor(1) as pool:
         new = endpoint.create_client()
-        assert new.list_buckets()["Buckets"] == buckets
-        prefix = f".s3/m/{deleted['UploadId']}/"
-        wait_until(lambda: cluster.run("ls", prefix).stdout.split() == [prefix.encode()], "the deleted object's sweep")
-        assert new.get_bucket_location(Bucket="idle")["LocationConstraint"] == "eu-west-1"
-        assert [upload["Key"] for upload in new.list_multipart_uploads(Bucket="clips")["Uploads"]] == ["open"]
-        for completion in (completed, deleted, unfinished):
-            new.complete_multipart_upload(**completion)
-        old.complete_multipart_upload(**prepare_completion(new, "mixed"))
+        waiting_put = pool.submit(new.put_object, Bucket="clips", Key="waiting", Body=b"waiting")
+        with run_gateway(cluster, "--request-timeout-s=2") as (other_endpoint, _):
+            with pytest.raises(ClientError, match="ServiceUnavailable.*kaskade finish-upgrade"):
+                other_endpoint.create_client().put_object(Bucket="clips", Key="refused", Body=b"")
+        status, body = endpoint.send_request("GET", "/_ready", {})
+        assert status == 503 and b"kaskade finish-upgrade" in body
+        assert cluster.run("ls", ".s3/").stdout == stored_keys
         old.create_bucket(Bucket="later")
+        completion = prepare_completion(old, "multi")
+        buckets = old.list_buckets()["Buckets"]
+
+        cluster.run("finish-upgrade", "--yes")
+        waiting_put.result()
+        wait_until(lambda: is_ready(endpoint), "the new gateway is ready")
+        assert new.list_buckets()["Buckets"] == buckets
+        assert new.get_bucket_location(Bucket="idle")["LocationConstraint"] == "eu-west-1"
+        new.complete_multipart_upload(**completion)
         new.create_bucket(Bucket="newer")
-        expected = {key: key.encode() for key in ("single", "multi", "open", "mixed")}
-        for s3 in (old, new):
-            assert read_bucket(s3) == expected
-            assert [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]] == ["clips", "idle", "later", "newer"]
         new.delete_bucket(Bucket="idle")
-        for s3 in (old, new):
-            with expect_error("NoSuchBucket"):
-                s3.put_object(Bucket="idle", Key="key", Body=b"")
+        with expect_error("NoSuchBucket"):
+            new.put_object(Bucket="idle", Key="key", Body=b"")
         wait_until(lambda: len(cluster.run("ls", ".s3/c/").stdout.split()) == 3 * 8, "the copies of all buckets")
-        assert read_bucket(new) == expected
+        assert read_bucket(new) == {key: key.encode() for key in ("single", "multi", "waiting")}
+
+
+@pytest.mark.long
+def test_uploads_of_the_release_are_converted(select_release, start_cluster, monkeypatch):
+    cluster = start_cluster(nodes=3, groups=1, s3=True)
+    wait_until(lambda: cluster.run("ls", ".s3/sweep").stdout, "the first sweep, which needs no interval")
+    cluster.apply_fault("kill", "gateway")
+    with monkeypatch.context() as patch:
+        patch.setattr("s3.endpoint.BINARY", BINARIES["old"])
+        with run_gateway(cluster, NO_SWEEP) as (endpoint, _):
+            write_uploads(cluster, endpoint.create_client())
+    assert b"s3.tentative" in cluster.run("ls", ".s3/o/", "--json").stdout
+    upgrade_servers(cluster, select_release)
+    cluster.run("finish-upgrade", "--yes")
+    with run_gateway(cluster, NO_SWEEP) as (endpoint, _):
+        assert_uploads_are_converted(cluster, endpoint.create_client())
 
 
 @pytest.mark.long  # The refused request waits for the gateway's timeout.
@@ -62,12 +92,7 @@ def test_an_old_gateway_serves_at_version_2_and_names_the_cause_at_version_3(sel
     old = Endpoint.from_cluster(cluster).create_client()
     old.create_bucket(Bucket="clips")
     completion = prepare_completion(old, "multi")
-    upgrade_monitors(cluster, select_release)
-    for node in range(3):
-        for action in ("stop", "restart"):
-            cluster.apply_fault(action, f"node:{node}")
-        cluster.wait_until_clean()
-    wait_until(lambda: cluster.run_json("status")["cluster_version"] == 2, "cluster version 2")
+    upgrade_servers(cluster, select_release)
     old.complete_multipart_upload(**completion)
     old.put_object(Bucket="clips", Key="single", Body=b"single")
     expected = {key: key.encode() for key in ("single", "multi")}

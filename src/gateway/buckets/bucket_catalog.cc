@@ -1,6 +1,6 @@
 #include "gateway/buckets/bucket_catalog.h"
 
-#include "gateway/multipart/upload_records.h"
+#include "gateway/legacy/open_upload_converter.h"
 #include "gateway/runtime/task_group.h"
 #include "gateway/s3_request.h"
 
@@ -80,7 +80,7 @@ Task<bool> BucketCatalog::HasObjects(const BucketIdentity& bucket) {
   while (true) {
     const ListPage page = co_await storage_.List(bucket.GetObjectKey(""), start_after, 16);
     for (const ObjectInfo& info : page.objects) {
-      const std::optional<ObjectInfo> object = co_await ConfirmObject(storage_, *this, info);
+      const std::optional<ObjectInfo> object = co_await legacy::ConfirmObject(storage_, info);
       if (object && !IsPlaceholder(*object)) co_return true;
       start_after = info.key;
     }

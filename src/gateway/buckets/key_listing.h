@@ -5,11 +5,11 @@
 #include <string>
 #include <vector>
 
-#include "gateway/buckets/bucket_catalog.h"
+#include "gateway/storage.h"
 
 namespace kaskade::gateway {
 
-// Lists the native keys of the form `native_prefix` + KEY.
+// Lists the native keys of the form `native_prefix` + KEY. In a routed key, delimiters match only before a zero byte.
 struct KeyQuery {
   std::string native_prefix;
   std::string prefix;
@@ -17,7 +17,6 @@ struct KeyQuery {
   std::string marker;  // Keys and common prefixes up to this one are omitted.
   size_t max_count = 0;
   std::function<bool(const ObjectInfo&)> is_hidden;  // May be empty.
-  BucketCatalog* buckets = nullptr;                  // Required if the native keys are those of objects.
 };
 
 struct KeyEntry {
@@ -30,13 +29,10 @@ struct KeyPage {
   bool truncated = false;
 };
 
-using UploadPredicate = std::function<Task<bool>(std::string upload_id)>;
-
 // Skips the keys under a common prefix instead of reading them. Throws S3Error.
 Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query);
-// The same for the index of uploads, in the order of keys and then IDs. Of the marker's key, it lists the uploads after
-// `id_marker` unless that is empty. An index entry can outlive its upload, so a common prefix needs one that
-// `is_active`.
-Task<KeyPage> ListUploadKeys(Storage& storage, const KeyQuery& query, std::string id_marker, UploadPredicate is_active);
+// ListKeys for the open uploads at `query.native_prefix`, in the order of keys and then IDs. Of the marker's key, it
+// lists the uploads after `id_marker` unless that is empty.
+Task<KeyPage> ListOpenUploads(Storage& storage, KeyQuery query, std::string id_marker);
 
 }  // namespace kaskade::gateway

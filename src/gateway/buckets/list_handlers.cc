@@ -1,6 +1,7 @@
 #include "gateway/buckets/key_listing.h"
 #include "gateway/handlers.h"
 #include "gateway/http/date.h"
+#include "gateway/legacy/open_upload_converter.h"
 #include "gateway/request_options.h"
 #include "gateway/responses.h"
 
@@ -21,7 +22,6 @@ class Listing {
 
   Task<> ReadObjects() {
     query.is_hidden = IsPlaceholder;
-    query.buckets = &context_.buckets;
     for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
       const Bucket bucket = co_await context_.buckets.GetCached(context_.name.bucket);
       query.native_prefix = bucket.GetObjectKey("");
@@ -141,25 +141,17 @@ Task<HttpResponse> HandleListMultipartUploads(Context& context) {
   const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
   const std::string_view id_marker = context.request.FindParameter("upload-id-marker").value_or("");
   KeyQuery& query = listing.query;
-  query.native_prefix = bucket.GetUploadIndexPrefix();
+  query.native_prefix = bucket.GetKeyPrefix(kOpenUploadPrefix);
   query.marker = context.request.FindParameter("key-marker").value_or("");
-  const auto is_active = [&](std::string upload_id) -> Task<bool> {
-    const std::optional<StoredUpload> upload = co_await context.uploads.Find(std::move(upload_id));
-    co_return upload && upload->record.IsActive();
-  };
-  listing.page = co_await ListUploadKeys(context.storage, query, std::string(id_marker), is_active);
+  const std::string legacy_prefix =
+      bucket.GetKeyPrefix(legacy::kUploadIndexPrefix) + query.prefix.substr(0, kMaxS3KeySize);
+  co_await legacy::ConvertIndexedUploads(context.storage, legacy_prefix);
+  listing.page = co_await ListOpenUploads(context.storage, query, std::string(id_marker));
+  // An upload may be missing because of a completion that is racing with the bucket's deletion.
+  const bool retained = co_await context.buckets.Retain(bucket);
+  if (!retained) ThrowNoSuchBucket(bucket.name);
 
-  // An index entry can outlive its upload.
   const std::vector<KeyEntry>& entries = listing.page.entries;
-  std::vector<std::optional<UploadRecord>> uploads(entries.size());
-  const auto read_upload = [&](size_t index) -> Task<> {
-    const std::optional<ObjectInfo>& info = entries[index].info;
-    if (!info) co_return;
-    const std::optional<StoredUpload> upload = co_await context.uploads.Find(ExtractUploadId(info->key));
-    if (upload && upload->record.IsActive()) uploads[index] = upload->record;
-  };
-  co_await RunConcurrently(context.storage.GetExecutor(), entries.size(), read_upload);
-
   XmlWriter& xml = listing.xml;
   xml.Add("Bucket", bucket.name).Add("UploadIdMarker", id_marker).AddNumber("MaxUploads", query.max_count);
   listing.AddKey("Prefix", query.prefix);
@@ -167,12 +159,13 @@ Task<HttpResponse> HandleListMultipartUploads(Context& context) {
   if (listing.page.truncated) {
     const KeyEntry& last = entries.back();
     listing.AddKey("NextKeyMarker", last.key);
-    xml.Add("NextUploadIdMarker", last.info ? ExtractUploadId(last.info->key) : "");
+    xml.Add("NextUploadIdMarker", last.info ? UploadKeys::Parse(last.info->key).id : "");
   }
-  for (const std::optional<UploadRecord>& upload : uploads) {
+  for (const KeyEntry& entry : entries) {
+    const auto upload = entry.info ? FindRecord<OpenUploadRecord>(*entry.info, kRecordName) : std::nullopt;
     if (!upload) continue;
     xml.Open("Upload");
-    listing.AddKey("Key", upload->key);
+    listing.AddKey("Key", entry.key);
     AddOwner(xml, "Initiator");
     AddOwner(xml);
     xml.Add("UploadId", upload->object.upload_id).Add("StorageClass", "STANDARD");

@@ -1,6 +1,8 @@
 #include "gateway/lifecycle/background_service.h"
 
+#include "base/log.h"
 #include "client/library/client_loop.h"
+#include "gateway/multipart/garbage_collector.h"
 
 namespace kaskade::gateway {
 
@@ -10,10 +12,11 @@ BackgroundService::BackgroundService(Client& client, const SweepOptions& sweep_o
       executor_(GetClientLoop(client)),
       storage_(client, executor_),
       sweeper_(storage_, sweep_options),
+      conversion_(storage_, sweep_options.reader_grace_period),
       cursors_(storage_, GetFeedSource(client), cursor_options, [this] { return LoadRules(); }) {}
 
 void BackgroundService::Start() {
-  for (const Job job : {Job::kSweeper, Job::kCursors}) SchedulePass(job, Duration::zero());
+  for (const Job job : {Job::kSweeper, Job::kConversion, Job::kCursors}) SchedulePass(job, Duration::zero());
 }
 
 void BackgroundService::Stop() {
@@ -25,6 +28,8 @@ void BackgroundService::Stop() {
 }
 
 void BackgroundService::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddCounter("kaskade_s3_swept_keys_total", "Parts and other native objects that background jobs deleted",
+                    static_cast<double>(storage_.GetDeletedKeyCount()));
   const DelayedCursorCounters& counters = cursors_.GetCounters();
   writer.AddCounter("kaskade_s3_lifecycle_turns_total", "Turns of collection and expiry on a hash range",
                     static_cast<double>(counters.turn_count));
@@ -48,15 +53,27 @@ void BackgroundService::SchedulePass(Job job, Duration delay) {
 Task<> BackgroundService::RunPass(Job job) {
   ++running_count_;
   bool has_backlog = false;
-  if (job == Job::kSweeper) {
-    co_await sweeper_.RunPassIfDue();
-  } else {
-    has_backlog = co_await cursors_.RunPassIfDue();
+  try {
+    has_backlog = co_await RunJob(job);
+  } catch (const std::exception& error) {
+    if (!scope_->IsCancelled()) spdlog::warn("S3 sweep: {}", EscapeText(error.what()));
   }
   if (--running_count_ == 0 && scope_->IsCancelled()) stopped_.set_value();
   if (!scope_->IsCancelled()) SchedulePass(job, has_backlog ? Duration::zero() : sweep_options_.interval);
 }
 
-Task<DelayedRules> BackgroundService::LoadRules() { co_return DelayedRules(); }
+Task<bool> BackgroundService::RunJob(Job job) {
+  const bool supports_batches = co_await storage_.CheckBatchSupport();
+  if (!supports_batches) co_return false;
+  if (job == Job::kCursors) co_return co_await cursors_.RunPassIfDue();
+  Task<> pass = job == Job::kSweeper ? sweeper_.RunPassIfDue() : conversion_.RunIfDue();
+  co_await pass;
+  co_return false;
+}
+
+Task<DelayedRules> BackgroundService::LoadRules() {
+  DelayedRules rules{MakeUploadRules(storage_, sweep_options_.reader_grace_period, sweep_options_.upload_lifetime)};
+  co_return rules;
+}
 
 }  // namespace kaskade::gateway

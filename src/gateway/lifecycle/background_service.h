@@ -2,15 +2,16 @@
 
 #include <future>
 
+#include "gateway/buckets/bucket_sweeper.h"
+#include "gateway/legacy/conversion_pass.h"
 #include "gateway/lifecycle/delayed_cursors.h"
-#include "gateway/multipart/sweeper.h"
 #include "gateway/runtime/loop_executor.h"
 #include "net/metrics/metrics.h"
 
 namespace kaskade::gateway {
 
-// Runs a gateway's delayed cursors and its sweeper on the thread of `client`, which must be destroyed first. That
-// client serves no requests, so that they never wait in its queues behind these jobs.
+// Runs a gateway's delayed cursors, sweeper and converter on the thread of `client`, which must be destroyed first.
+// That client serves no requests, so that they never wait in its queues behind these jobs.
 class BackgroundService final {
  public:
   BackgroundService(Client& client, const SweepOptions& sweep_options, const DelayedCursorOptions& cursor_options);
@@ -19,22 +20,24 @@ class BackgroundService final {
   // Cancels the running passes, and waits for their end. Call it once, from another thread.
   void Stop();
 
-  const Sweeper& GetSweeper() const { return sweeper_; }
   // Thread-safe.
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:
-  enum class Job : uint8_t { kSweeper, kCursors };
+  enum class Job : uint8_t { kSweeper, kConversion, kCursors };
 
   void SchedulePass(Job job, Duration delay);
   Task<> RunPass(Job job);
+  // Returns whether work is left.
+  Task<bool> RunJob(Job job);
   Task<DelayedRules> LoadRules();
 
   const SweepOptions sweep_options_;
   const std::shared_ptr<RequestScope> scope_ = std::make_shared<RequestScope>();
   LoopExecutor executor_;
   Storage storage_;
-  Sweeper sweeper_;
+  BucketSweeper sweeper_;
+  legacy::ConversionPass conversion_;
   DelayedCursors cursors_;
   size_t running_count_ = 0;
   std::promise<void> stopped_;

@@ -1,395 +1,234 @@
 #include "gateway/multipart/multipart.h"
 
-#include "base/base64.h"
 #include "base/instrumentation.h"
-#include "gateway/multipart/completion_intent.h"
+#include "gateway/legacy/open_upload_converter.h"
+#include "gateway/multipart/garbage_collector.h"
 #include "gateway/runtime/task_group.h"
-#include "gateway/text.h"
 
 namespace kaskade::gateway {
 namespace {
 
-// How long a request waits for deletes that the sweeper would otherwise do.
+// How long a request waits for deletes that only free space.
 constexpr Duration kCleanupTimeout = 5s;
-// Two attempts suffice against puts without a condition.
-constexpr int kFirstAttemptWithIntent = 2;
+constexpr size_t kUploadIdTimeSize = 14;
 
 [[noreturn]] void ThrowNoSuchUpload() {
   throw S3Error(kNoSuchUpload, "The multipart upload does not exist. It may have been aborted or completed.");
 }
 
-bool MatchesPart(const RequestedPart& requested, const PartRecord& part) {
-  const Checksum& checksum = part.content.checksum;
-  return requested.number == part.number && RemoveQuotes(requested.etag) == EncodeHex(part.content.md5) &&
-         (requested.checksum_algorithm == Algorithm::kNone ||
-          (requested.checksum_algorithm == checksum.algorithm && requested.checksum == FormatChecksum(checksum)));
-}
+// Returns a batch that applies only while `upload` is open.
+Batch RequireOpen(const UploadTarget& upload) { return {{{upload.GetOpenKey(), KeyCondition::Kind::kPresent}}}; }
 
-// Whether `object` was built from parts with the ETags of `parts`.
-bool MatchesObject(const std::vector<RequestedPart>& parts, const ObjectRecord& object) {
-  Hasher md5(Algorithm::kMd5);
-  for (const RequestedPart& part : parts) md5.Update(DecodeHex(RemoveQuotes(part.etag)).value_or(""));
-  return parts.size() == object.part_count && md5.Finish() == object.content.md5;
-}
-
-// `checksum` has the upload's kind of checksum, which all `parts` have.
-Content CombineParts(const Manifest& parts, Checksum checksum) {
-  Hasher md5(Algorithm::kMd5);
-  Hasher composite(checksum.algorithm);
-  uint64_t size = 0;
-  checksum.digest = composite.Finish();
-  for (const PartRecord& part : parts) {
-    size += part.content.size;
-    md5.Update(part.content.md5);
-    if (checksum.composite) {
-      composite.Update(part.content.checksum.digest);
-    } else if (checksum.algorithm != Algorithm::kNone) {
-      checksum.digest =
-          CombineCrcs(checksum.algorithm, checksum.digest, part.content.checksum.digest, part.content.size);
-    }
-  }
-  if (checksum.composite) checksum.digest = composite.Finish();
-  return {size, md5.Finish(), std::move(checksum)};
-}
-
-void VerifyObject(const ObjectRecord& object, const CompletionRequest& request) {
-  if (request.size && *request.size != object.content.size) {
-    throw S3Error(kInvalidRequest, "x-amz-mp-object-size is {}, but the parts have {} bytes.", *request.size,
-                  object.content.size);
-  }
-  const Checksum& checksum = object.content.checksum;
-  if (request.composite_checksum && *request.composite_checksum != checksum.composite) {
-    throw S3Error(kBadDigest, "x-amz-checksum-type differs from that of the upload.");
-  }
-  if (request.checksum_algorithm == Algorithm::kNone) return;
-  if (request.checksum_algorithm != checksum.algorithm) {
-    throw S3Error(kInvalidRequest, "The upload was not created with the checksum algorithm {}.",
-                  GetAlgorithmName(request.checksum_algorithm));
-  }
-  if (request.checksum != FormatChecksum(checksum, object.part_count) &&
-      request.checksum != EncodeBase64(checksum.digest)) {
-    throw S3Error(kBadDigest, "{} does not match the parts.", GetChecksumHeaderName(checksum.algorithm));
-  }
-}
+Task<> DeleteKey(Storage& storage, std::string key) { co_await storage.Delete(std::move(key)); }
 
 }  // namespace
 
 Task<std::string> MultipartStore::Create(const ObjectName& name, ObjectRecord object) {
-  StoredUpload upload;
-  UploadRecord& record = upload.record;
-  record.bucket = co_await buckets_.GetCurrent(name.bucket);
-  record.key = name.key;
-  record.created_unix_us = storage_.GetExecutor().ReadClock().unix_us;
-  // S3 lists the uploads of one key in the order of their creation.
-  upload.id = fmt::format("{:014x}{}", record.created_unix_us, storage_.GetExecutor().GenerateRandomHex(9));
-  record.object = std::move(object);
-  record.object.upload_id = upload.id;
-  co_await WriteUpload(storage_, upload);
-  co_await storage_.Put(record.bucket.GetUploadIndexKey(name.key, upload.id), Bytes(), Metadata());
-  co_return upload.id;
-}
-
-Task<std::optional<StoredUpload>> MultipartStore::Find(std::string upload_id) {
-  std::optional<StoredUpload> upload = co_await ReadUpload(storage_, std::move(upload_id));
-  co_return co_await SettleUnlessFull(std::move(upload));
-}
-
-Task<std::optional<StoredUpload>> MultipartStore::SettleUnlessFull(std::optional<StoredUpload> upload) {
-  try {
-    co_return co_await SettleUpload(storage_, buckets_, upload);
-  } catch (const S3Error& error) {
-    if (error.code() != kInsufficientStorage) throw;
-  }
-  co_return upload;  // Its object has not been written, so it is still active.
-}
-
-Task<StoredUpload> MultipartStore::Get(const ObjectName& name, std::string upload_id) {
   const Bucket bucket = co_await buckets_.GetCurrent(name.bucket);
-  std::optional<StoredUpload> upload = co_await ReadUpload(storage_, upload_id);
-  // The sweeper writes the result before it deletes the record.
-  if (!upload) upload = co_await ReadCompletionResult(storage_, bucket, upload_id);
-  if (!upload || upload->record.bucket.id != bucket.id || upload->record.key != name.key) ThrowNoSuchUpload();
-  co_return std::move(*upload);
+  Executor& executor = storage_.GetExecutor();
+  OpenUploadRecord record{executor.ReadClock().unix_us, std::move(object)};
+  // S3 lists the uploads of one key in the order of their creation.
+  record.object.upload_id = fmt::format("{:0{}x}{}", record.created_unix_us, kUploadIdTimeSize,
+                                        executor.GenerateRandomHex((kUploadIdSize - kUploadIdTimeSize) / 2));
+  const UploadKeys keys = UploadKeys::Make(bucket, name.key, record.object.upload_id);
+  co_await storage_.Put(keys.GetOpenKey(name.key), Bytes(), EncodeRecord(record));
+  co_return keys.id;
 }
 
-Task<StoredUpload> MultipartStore::Settle(StoredUpload upload) {
-  std::optional<StoredUpload> settled = co_await SettleUpload(storage_, buckets_, std::move(upload));
-  if (!settled) ThrowNoSuchUpload();
-  co_return std::move(*settled);
-}
-
-Task<StoredUpload> MultipartStore::GetActive(const ObjectName& name, std::string upload_id) {
-  std::optional<StoredUpload> upload = co_await Get(name, std::move(upload_id));
-  upload = co_await SettleUnlessFull(std::move(upload));
-  if (!upload || !upload->record.IsActive()) ThrowNoSuchUpload();
-  co_return std::move(*upload);
-}
-
-Task<WrittenContent> MultipartStore::WritePart(const StoredUpload& upload, uint32_t number,
-                                               const ContentSource& source) {
-  PartRecord part{number, storage_.GetExecutor().GenerateRandomHex(8)};
-  ContentWriter writer(storage_, GetPartDataKey(upload.id, part.data_id));
-  part.content = co_await writer.Receive(source);
-  const ObjectName name{upload.record.bucket.name, upload.record.key};
-  co_await GetActive(name, upload.id);
-  // If the upload ends meanwhile, the sweeper deletes both keys.
-  const PartDataRecord data_record{upload.record.GetObjectKey()};
-  co_await writer.Commit(EncodeRecord(data_record), Condition());
-  const std::string part_key = GetPartKey(upload.id, number);
-  std::optional<Version> version;
-  for (int attempt = 0;; ++attempt) {
-    co_await storage_.WaitBeforeAttempt(attempt);
-    version = co_await storage_.Put(part_key, Bytes(), EncodeRecord(part), RequireVersion(std::nullopt));
-    if (version) break;
-    version = co_await ReplacePart(upload.id, part);
-    if (version) co_return WrittenContent{std::move(part.content), part_key, *version};
+Task<UploadTarget> MultipartStore::FindTarget(const ObjectName& name, std::string upload_id) {
+  const Bucket bucket = co_await buckets_.GetCurrent(name.bucket);
+  if (!IsValidUploadId(upload_id)) ThrowNoSuchUpload();
+  UploadTarget target{UploadKeys::Make(bucket, name.key, std::move(upload_id)), name.key};
+  if (legacy::IsUploadId(target.keys.id)) {
+    target.legacy_result = co_await legacy::PrepareForRequest(storage_, bucket, name.key, target.keys.id);
   }
-  bool confirmed = false;
-  try {
-    confirmed = co_await ConfirmPart(upload.id, part);
-  } catch (const S3Error& error) {
-    throw S3Error(kInternalError, "The part was written, but its upload could not be checked: {}", error.what());
-  }
-  if (!confirmed) ThrowNoSuchUpload();
-  co_return WrittenContent{std::move(part.content), part_key, *version};
+  co_return target;
 }
 
-// The new part becomes visible only once no completion can succeed with the old one: a completion that read the old
-// record before it was marked fails on the new version of the upload's record, and a later one removes the mark.
-Task<std::optional<Version>> MultipartStore::ReplacePart(std::string upload_id, const PartRecord& part) {
-  std::optional<ObjectInfo> stored = co_await storage_.Head(GetPartKey(upload_id, part.number));
-  if (!stored) co_return std::nullopt;
-  std::optional<Version> version = stored->version;
-  if (stored->metadata.try_emplace(kReplacingName).second) {
-    version = co_await storage_.Put(stored->key, Bytes(), stored->metadata, RequireVersion(version));
-    if (!version) co_return std::nullopt;
-  }
-  // A conflict is another request's new version, which serves as well unless it is that of a completion.
-  for (bool needs_new_version = true;; needs_new_version = false) {
-    std::optional<StoredUpload> upload = co_await ReadUpload(storage_, upload_id);
-    upload = co_await SettleUpload(storage_, buckets_, std::move(upload));
-    if (!upload || !upload->record.IsActive()) ThrowNoSuchUpload();
-    if (!needs_new_version) break;
-    const bool changed = co_await WriteUpload(storage_, *upload);
-    if (changed) break;
-  }
-  co_return co_await storage_.Put(stored->key, Bytes(), EncodeRecord(part), RequireVersion(version));
+Task<std::optional<OpenUpload>> MultipartStore::FindOpen(const UploadTarget& target) {
+  const std::optional<ObjectInfo> info = co_await storage_.Head(target.GetOpenKey());
+  if (!info) co_return std::nullopt;
+  OpenUpload upload{target, DecodeRecord<OpenUploadRecord>(*info), info->version};
+  co_return upload;
 }
 
-Task<std::optional<PartRecord>> MultipartStore::ReadStablePart(std::string upload_id, uint64_t number) {
-  for (int attempt = 0;; ++attempt) {
-    co_await storage_.WaitBeforeAttempt(attempt);
-    const std::optional<ObjectInfo> info = co_await storage_.Head(GetPartKey(upload_id, number));
-    if (!info) co_return std::nullopt;
-    const auto part = DecodeRecord<PartRecord>(*info);
-    if (!info->metadata.contains(kReplacingName) || KASKADE_PLANTED_BUG("s3_replacement_races_completion")) {
-      co_return part;
+Task<bool> MultipartStore::IsStillOpen(const OpenUpload& upload) {
+  bool bucket_exists = false;
+  bool is_open = false;
+  const auto check_record = [&](size_t index) -> Task<> {
+    if (index == 0) {
+      bucket_exists = co_await buckets_.Exists(upload.keys.bucket);
+    } else {
+      const std::optional<ObjectInfo> info = co_await storage_.Head(upload.GetOpenKey());
+      is_open = info.has_value();
     }
-    const Metadata metadata = AddReclaimEntry(EncodeRecord(part));
-    const auto version = co_await storage_.Put(info->key, Bytes(), metadata, RequireVersion(info->version));
-    if (version) co_return part;
-  }
-}
-
-Task<bool> MultipartStore::ConfirmPart(std::string upload_id, const PartRecord& part) {
-  std::optional<StoredUpload> upload = co_await ReadUpload(storage_, upload_id);
-  upload = co_await SettleUpload(storage_, buckets_, std::move(upload));
-  if (!upload) throw S3Error(kNoSuchUpload, "The upload's record is gone.");
-  if (!upload->WasCompleted()) co_return true;
-  if (upload->payload.empty()) throw S3Error(kNoSuchUpload, "The completed upload no longer lists its parts.");
-  const Manifest manifest = DecodeManifest(upload->payload);
-  const auto used = std::ranges::find(manifest, part.number, &PartRecord::number);
-  if (used == manifest.end() || used->content.md5 == part.content.md5) co_return true;
-  // The object has either the part that this one replaced, or one that replaced this one.
-  const std::optional<ObjectInfo> last = co_await storage_.Head(GetPartKey(upload_id, part.number));
-  const std::string last_data_id = last ? DecodeRecord<PartRecord>(*last).data_id : std::string();
-  if (last_data_id == part.data_id || last_data_id == used->data_id) co_return last_data_id == used->data_id;
-  throw S3Error(kNoSuchUpload, "The upload was completed with another upload of the part.");
-}
-
-Task<> MultipartStore::BuildObject(StoredUpload& upload, const CompletionRequest& request) {
-  Manifest parts(request.parts.size());
-  std::vector<bool> valid(parts.size());
-  const auto read_part = [&](size_t index) -> Task<> {
-    const std::optional<PartRecord> part = co_await ReadStablePart(upload.id, request.parts[index].number);
-    if (!part) co_return;
-    parts[index] = *part;
-    // A part whose bytes were lost with their group must be uploaded again.
-    const std::string data_key = GetPartDataKey(upload.id, parts[index].data_id);
-    const KeyLocation location = co_await storage_.Locate(data_key);
-    if (location.lineage != 0) {
-      const std::optional<ObjectInfo> data = co_await storage_.Head(data_key);
-      if (!data) co_return;
-    }
-    valid[index] = MatchesPart(request.parts[index], parts[index]);
   };
-  co_await RunConcurrently(storage_.GetExecutor(), parts.size(), read_part);
-  if (const auto invalid = std::find(valid.begin(), valid.end(), false); invalid != valid.end()) {
-    throw S3Error(kInvalidPart, "Part {} was not uploaded, or has another ETag or checksum.",
-                  request.parts[invalid - valid.begin()].number);
+  co_await RunConcurrently(storage_.GetExecutor(), 2, check_record);
+  if (!bucket_exists) ThrowNoSuchBucket(upload.keys.bucket.name);
+  co_return is_open;
+}
+
+Task<std::optional<ObjectRecord>> MultipartStore::FindResult(const UploadTarget& target) {
+  if (target.legacy_result) co_return target.legacy_result;
+  const std::optional<ObjectInfo> info = co_await storage_.Head(target.keys.GetResultKey());
+  if (!info) co_return std::nullopt;
+  // The completion may be racing with the bucket's deletion, and this request is about to reveal it.
+  const bool retained = co_await buckets_.Retain(target.keys.bucket);
+  if (!retained) ThrowNoSuchBucket(target.keys.bucket.name);
+  co_return DecodeRecord<ObjectRecord>(*info);
+}
+
+Task<> MultipartStore::RefuseEndedUpload(const UploadTarget& target) {
+  co_await FindResult(target);
+  ThrowNoSuchUpload();
+}
+
+Task<OpenUpload> MultipartStore::GetOpen(const ObjectName& name, std::string upload_id) {
+  const UploadTarget target = co_await FindTarget(name, std::move(upload_id));
+  std::optional<OpenUpload> upload = co_await FindOpen(target);
+  if (!upload) co_await RefuseEndedUpload(target);
+  co_return std::move(upload.value());
+}
+
+Task<WrittenContent> MultipartStore::WritePart(const OpenUpload& upload, uint32_t number, const ContentSource& source) {
+  PartRecord part{number, storage_.GetExecutor().GenerateRandomHex(kDataIdSize / 2)};
+  const std::string data_key = upload.keys.GetDataKey(part.data_id);
+  ContentWriter writer(storage_, data_key);
+  const auto write_attempt = [&]() -> Task<> {
+    if (KASKADE_PLANTED_BUG("s3_data_without_attempt")) co_return;
+    const SideRecord attempt = MakeAttemptRecord(upload.keys, part.data_id);
+    const WriteResult result = co_await storage_.PutBatch(attempt.key, Bytes(), attempt.metadata, RequireOpen(upload));
+    if (!result.version) co_await RefuseEndedUpload(upload);
+  };
+  const auto receive_data = [&]() -> Task<> {
+    part.content = co_await writer.Receive(source);
+    const bool is_open = co_await IsStillOpen(upload);  // The transfer may have taken long.
+    if (!is_open) co_await RefuseEndedUpload(upload);
+  };
+  const auto run_step = [&](size_t index) { return index == 0 ? write_attempt() : receive_data(); };
+  co_await RunConcurrently(storage_.GetExecutor(), 2, run_step);
+
+  co_await writer.Commit(Metadata(), Batch());
+  const std::optional<Version> version = co_await CommitPart(upload, part);
+  if (version) co_return WrittenContent{std::move(part.content), upload.keys.GetPartKey(number), *version};
+  KASKADE_COVER("s3_part_follows_the_end_of_its_upload");
+  if (!KASKADE_PLANTED_BUG("s3_late_part_keeps_its_data")) {  // Its attempt may have been collected already.
+    co_await RunOptionalTask(storage_, DeleteKey(storage_, data_key), kCleanupTimeout);
   }
-  for (size_t index = 0; index + 1 < parts.size(); ++index) {
-    if (parts[index].content.size < min_part_size_) {
-      throw S3Error(kEntityTooSmall, "Part {} has {} bytes; each part but the last needs {}.", parts[index].number,
-                    parts[index].content.size, min_part_size_);
+  co_await RefuseEndedUpload(upload);
+  ThrowNoSuchUpload();
+}
+
+Task<std::optional<Version>> MultipartStore::CommitPart(const OpenUpload& upload, const PartRecord& part) {
+  const SideRecord record = MakePartRecord(upload.keys, part);
+  std::optional<ObjectInfo> replaced;
+  for (int attempt = 0;; ++attempt) {
+    Batch batch = KASKADE_PLANTED_BUG("s3_part_of_ended_upload") ? Batch() : RequireOpen(upload);
+    batch.conditions.push_back(
+        RequireKeyVersion(record.key, replaced ? std::optional(replaced->version) : std::nullopt));
+    batch.side_records.push_back({upload.keys.GetAttemptKey(part.data_id), /*is_delete=*/true});
+    if (const std::optional<PartRecord> old_part = replaced ? FindPartRecord(*replaced) : std::nullopt) {
+      if (!KASKADE_PLANTED_BUG("s3_replaced_part_is_forgotten")) {
+        batch.side_records.push_back(MakeAttemptRecord(upload.keys, old_part->data_id));
+      }
+      // The new version of the upload's record fails a completion that has listed the old part.
+      if (!KASKADE_PLANTED_BUG("s3_replacement_races_completion")) {
+        batch.side_records.push_back({.key = upload.GetOpenKey(), .metadata = EncodeRecord(upload.record)});
+      }
     }
+    const size_t part_condition = batch.conditions.size() - 1;
+    const WriteResult result = co_await storage_.PutBatch(record.key, Bytes(), record.metadata, std::move(batch));
+    if (result.failed_condition != part_condition) co_return result.version;
+    co_await storage_.WaitBeforeAttempt(attempt + 1);
+    replaced = co_await storage_.Head(record.key);
   }
-  ObjectRecord& object = upload.record.object;
-  object.content = CombineParts(parts, object.content.checksum);
-  object.part_count = parts.size();
-  VerifyObject(object, request);
-  upload.payload = Bytes::FromString(Encode(parts));
 }
 
-Task<std::optional<Version>> MultipartStore::PrepareTarget(const UploadRecord& upload,
-                                                           const WriteCondition& condition) {
-  const std::string native_key = upload.GetObjectKey();
-  const std::optional<StoredObject> current =
-      co_await FindStoredObject(storage_, buckets_, upload.bucket, upload.key, /*needs_record=*/!condition.IsEmpty());
-  condition.Check(current);
-  if (current) co_return current->version;
-  // "Absent" can become true again, so a delayed write conditional on it could apply after the parts were deleted.
-  ObjectRecord placeholder;
-  placeholder.placeholder = true;
-  co_return co_await storage_.Put(native_key, Bytes(), EncodeObjectRecord(placeholder), RequireVersion(std::nullopt));
+Task<ListPage> MultipartStore::ListParts(const OpenUpload& upload, uint64_t marker, uint32_t limit) {
+  const ListOptions options{upload.keys.GetPartPrefix(), upload.keys.GetPartKey(marker), limit, upload.keys.hash};
+  ListPage page = co_await storage_.List(options);
+  if (KASKADE_PLANTED_BUG("s3_parts_of_ended_upload")) co_return page;
+  const bool is_open = co_await IsStillOpen(upload);
+  if (!is_open) co_await RefuseEndedUpload(upload);
+  co_return page;
 }
 
-Task<bool> MultipartStore::AttemptCompletion(StoredUpload& upload, const CompletionRequest& request, int attempt) {
-  const bool is_supersedable = attempt > 0 && request.condition.IsEmpty();  // That costs one more write.
-  std::optional<Version> replaced_version;
+Task<Manifest> MultipartStore::ReadManifest(const OpenUpload& upload, const CompletionRequest& request) {
+  const std::vector<ObjectInfo> records = co_await storage_.ListAll(upload.keys.GetPartPrefix(), upload.keys.hash);
+  Manifest stored_parts;
+  for (const ObjectInfo& record : records) {
+    if (std::optional<PartRecord> part = FindPartRecord(record)) stored_parts.push_back(*std::move(part));
+  }
+  Manifest manifest = request.SelectParts(stored_parts, min_part_size_);
+  // A part must be uploaded again if its bytes were lost with their group, or if they were collected before the
+  // upload's own group lost its later writes.
+  const KeyLocation upload_location = co_await storage_.Locate(upload.GetOpenKey());
+  const auto check_data = [&](size_t index) -> Task<> {
+    const std::string data_key = upload.keys.GetDataKey(manifest[index].data_id);
+    const KeyLocation location = co_await storage_.Locate(data_key);
+    if (location.lineage == 0 && upload_location.lineage == 0) co_return;
+    const std::optional<ObjectInfo> data = co_await storage_.Head(data_key);
+    if (!data) ThrowInvalidPart(manifest[index].number);
+  };
+  co_await RunConcurrently(storage_.GetExecutor(), manifest.size(), check_data);
+  co_return manifest;
+}
+
+Task<std::optional<ObjectRecord>> MultipartStore::AttemptCompletion(const OpenUpload& upload,
+                                                                    const CompletionRequest& request) {
+  const UploadKeys& keys = upload.keys;
+  Manifest manifest;
+  ObjectRecord object;
+  Batch batch;
   std::exception_ptr refusal;
   try {
-    co_await BuildObject(upload, request);
-    if (attempt >= kFirstAttemptWithIntent) co_await WriteCompletionIntent(storage_, upload.record.GetObjectKey());
-    upload.record.phase = UploadPhase::kCompleting;
-    if (is_supersedable) {
-      // No object has this version, so whoever reads the record now reopens the upload, and this attempt fails.
-      upload.record.replaced_version = Version();
-      const bool is_closed = co_await WriteUpload(storage_, upload);
-      if (!is_closed) co_return false;
-    }
-    replaced_version = co_await PrepareTarget(upload.record, request.condition);
+    manifest = co_await ReadManifest(upload, request);
+    object = request.BuildObject(upload.record.object, manifest);
+    batch = co_await EvaluateCondition(storage_, buckets_, keys.bucket, upload.object_key, request.condition);
   } catch (const S3Error&) {
     refusal = std::current_exception();
   }
   if (refusal) {
     // The upload may have ended, which deletes the records of its parts, and may have written the object.
-    const std::optional<StoredUpload> current = co_await ReadUpload(storage_, upload.id);
-    if (current && current->version == upload.version) std::rethrow_exception(refusal);
+    const bool is_open = co_await IsStillOpen(upload);
+    if (is_open) std::rethrow_exception(refusal);
+    co_return std::nullopt;
   }
-  if (!replaced_version) co_return false;
-  upload.record.replaced_version = *replaced_version;
-  upload.state.is_supersedable = is_supersedable;
-  const bool started = co_await WriteUpload(storage_, upload);
-  if (!started) {
-    const std::optional<StoredUpload> current = co_await ReadUpload(storage_, upload.id);
-    if (!current || !current->record.IsActive()) co_await DeletePlaceholder(upload.record);
-    co_return false;
+  if (!KASKADE_PLANTED_BUG("s3_abort_races_completion")) {
+    batch.conditions.push_back(RequireKeyVersion(upload.GetOpenKey(), upload.version));
   }
-  try {
-    const StoredUpload settled = co_await Settle(upload);
-    co_return settled.WasCompleted() && settled.record.replaced_version == *replaced_version;
-  } catch (const S3Error& error) {
-    throw S3Error(kInternalError, "The completion may have taken effect, or may still do so: {}", error.what());
-  }
+  batch.side_records = {{upload.GetOpenKey(), /*is_delete=*/true}, MakeResultRecord(keys, object)};
+  if (!KASKADE_PLANTED_BUG("s3_unused_parts_stay")) batch.side_records.push_back(MakeUnusedPartsRecord(keys, manifest));
+  const WriteResult result =
+      co_await storage_.PutBatch(keys.bucket.GetObjectKey(upload.object_key), Bytes::FromString(Encode(manifest)),
+                                 EncodeMultipartObjectRecord(keys, object), std::move(batch));
+  if (!result.version) co_return std::nullopt;
+  const bool retained = co_await buckets_.RetainAfterWrite(keys.bucket, upload.object_key, *result.version);
+  if (!retained) ThrowNoSuchBucket(keys.bucket.name);
+  co_return object;
 }
 
 Task<ObjectRecord> MultipartStore::Complete(const ObjectName& name, std::string upload_id,
                                             const CompletionRequest& request) {
-  std::optional<std::string> intent_object_key;
-  ObjectRecord object;
-  std::exception_ptr failure;
-  try {
-    object = co_await RetryCompletion(name, std::move(upload_id), request, intent_object_key);
-  } catch (const S3Error&) {
-    failure = std::current_exception();
-  }
-  if (intent_object_key) co_await DeleteCompletionIntent(storage_, *intent_object_key);
-  if (failure) std::rethrow_exception(failure);
-  co_return object;
-}
-
-Task<ObjectRecord> MultipartStore::RetryCompletion(const ObjectName& name, std::string upload_id,
-                                                   const CompletionRequest& request,
-                                                   std::optional<std::string>& intent_object_key) {
+  const UploadTarget target = co_await FindTarget(name, std::move(upload_id));
   for (int attempt = 0;; ++attempt) {
     co_await storage_.WaitBeforeAttempt(attempt);
-    StoredUpload upload = co_await Get(name, upload_id);
-    upload = co_await Settle(std::move(upload));
-    if (!upload.record.IsActive()) {
-      if (!upload.WasCompleted() || !MatchesObject(request.parts, upload.record.object)) ThrowNoSuchUpload();
-      VerifyObject(upload.record.object, request);
-      co_return std::move(upload.record.object);
-    }
-    if (attempt >= kFirstAttemptWithIntent) intent_object_key = upload.record.GetObjectKey();
-    const bool completed = co_await AttemptCompletion(upload, request, attempt);
-    if (!completed) continue;
-    co_await RunOptionalTask(storage_, DeleteRemains(upload, false), kCleanupTimeout);
-    co_return std::move(upload.record.object);
+    const std::optional<OpenUpload> upload = co_await FindOpen(target);
+    if (!upload) break;
+    std::optional<ObjectRecord> object = co_await AttemptCompletion(*upload, request);
+    if (object) co_return std::move(*object);
   }
+  std::optional<ObjectRecord> result = co_await FindResult(target);
+  if (!result || !request.MatchesObject(*result)) ThrowNoSuchUpload();
+  request.VerifyObject(*result);
+  co_return std::move(*result);
 }
 
 Task<> MultipartStore::Abort(const ObjectName& name, std::string upload_id) {
-  for (int attempt = 0;; ++attempt) {
-    co_await storage_.WaitBeforeAttempt(attempt);
-    StoredUpload upload = co_await Get(name, upload_id);
-    if (!upload.record.IsActive()) ThrowNoSuchUpload();
-    const bool discarded = co_await Discard(std::move(upload));
-    if (discarded) co_return;
-  }
-}
-
-Task<bool> MultipartStore::Discard(StoredUpload upload) {
-  // This also cancels a running completion that has not written its object, which full disks may not admit.
-  co_await DeletePlaceholder(upload.record);
-  try {
-    upload = co_await Settle(std::move(upload));
-  } catch (const S3Error& error) {
-    if (error.code() != kInsufficientStorage) throw;
-    throw S3Error(kInsufficientStorage, "An interrupted completion must end first; deleting the key ends it. {}",
-                  error.what());
-  }
-  if (!upload.record.IsActive()) co_return false;
-  const std::optional<ObjectInfo> object = co_await storage_.Head(upload.record.GetObjectKey());
-  if (RefersToUpload(object, upload.id)) {
-    co_await RestoreRecord(std::move(upload), *object);
-    co_return false;
-  }
-  // The record stays for the grace period, so that the sweeper finds a placeholder that a completion writes meanwhile.
-  upload.state.timer_start = SweepTime();
-  upload.state.is_aborted = true;
-  const bool released = co_await ReleaseUpload(storage_, upload);
-  if (released) co_await RunOptionalTask(storage_, DeleteRemains(upload, true), kCleanupTimeout);
-  co_return released;
-}
-
-Task<> MultipartStore::RestoreRecord(StoredUpload upload, ObjectInfo object) {
-  const std::optional<Object> manifest = co_await storage_.Get(object.key);
-  if (!manifest || manifest->info.version != object.version) co_return;
-  std::tie(upload.record.bucket, upload.record.key) = ParseObjectKey(object.key);
-  upload.record.phase = UploadPhase::kCompleted;
-  upload.state.is_aborted = false;
-  upload.record.replaced_version = object.version;
-  upload.record.object = DecodeRecord<ObjectRecord>(object);
-  upload.payload = manifest->data;
-  co_await WriteUpload(storage_, upload);
-}
-
-Task<> MultipartStore::DeletePlaceholder(const UploadRecord& upload) {
-  const std::optional<ObjectInfo> object = co_await storage_.Head(upload.GetObjectKey());
-  if (!object || !IsPlaceholder(*object)) co_return;
-  co_await storage_.Delete(object->key, RequireVersion(object->version));
-}
-
-Task<> MultipartStore::DeleteRemains(StoredUpload upload, bool with_parts) {
-  co_await storage_.Delete(upload.record.bucket.GetUploadIndexKey(upload.record.key, upload.id));
-  for (std::string cursor = GetUploadKey(upload.id); with_parts;) {
-    const ListPage page = co_await storage_.List(GetUploadKey(upload.id), cursor, 1000);
-    const auto delete_key = [&](size_t index) { return storage_.Delete(page.objects[index].key); };
-    co_await RunConcurrently(storage_.GetExecutor(), page.objects.size(), delete_key);
-    if (!page.truncated || page.objects.empty()) break;
-    cursor = page.objects.back().key;
-  }
+  const UploadTarget target = co_await FindTarget(name, std::move(upload_id));
+  const bool discarded = co_await DiscardUpload(storage_, target.GetOpenKey(), std::nullopt);
+  if (!discarded) co_await RefuseEndedUpload(target);
+  co_await RunOptionalTask(storage_, DeleteDiscardedParts(storage_, target.keys), kCleanupTimeout);
 }
 
 }  // namespace kaskade::gateway

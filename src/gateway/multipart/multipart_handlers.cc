@@ -1,4 +1,3 @@
-#include "base/instrumentation.h"
 #include "gateway/handlers.h"
 #include "gateway/http/date.h"
 #include "gateway/objects/copy_source.h"
@@ -89,7 +88,7 @@ Task<HttpResponse> HandleCreateMultipartUpload(Context& context) {
 Task<HttpResponse> HandleUploadPart(Context& context) {
   const uint32_t number = GetPartNumber(context.request);
   ContentSource source = GetBodySource(context);
-  const StoredUpload upload = co_await context.uploads.GetActive(context.name, GetUploadId(context.request));
+  const OpenUpload upload = co_await context.uploads.GetOpen(context.name, GetUploadId(context.request));
   if (const Algorithm algorithm = upload.record.object.content.checksum.algorithm; algorithm != Algorithm::kNone) {
     if (source.checksum_algorithm != Algorithm::kNone && source.checksum_algorithm != algorithm) {
       throw S3Error(kInvalidRequest, "The upload has the checksum algorithm {}, but the part has {}.",
@@ -103,7 +102,7 @@ Task<HttpResponse> HandleUploadPart(Context& context) {
 
 Task<HttpResponse> HandleUploadPartCopy(Context& context) {
   const uint32_t number = GetPartNumber(context.request);
-  const StoredUpload upload = co_await context.uploads.GetActive(context.name, GetUploadId(context.request));
+  const OpenUpload upload = co_await context.uploads.GetOpen(context.name, GetUploadId(context.request));
   const CopySource copy_source = co_await OpenCopySource(context);
   const ContentSource source{*copy_source.reader, copy_source.size, upload.record.object.content.checksum.algorithm};
   const WrittenContent written = co_await context.uploads.WritePart(upload, number, source);
@@ -134,16 +133,14 @@ Task<HttpResponse> HandleAbortMultipartUpload(Context& context) {
 Task<HttpResponse> HandleListParts(Context& context) {
   const size_t max_count = GetPageSize(context.request, "max-parts");
   uint64_t marker = std::min(context.request.FindNumericParameter("part-number-marker").value_or(0), kMaxPartNumber);
-  const StoredUpload upload = co_await context.uploads.GetActive(context.name, GetUploadId(context.request));
+  const OpenUpload upload = co_await context.uploads.GetOpen(context.name, GetUploadId(context.request));
   XmlWriter xml("ListPartsResult");
-  xml.Add("Bucket", context.name.bucket).Add("Key", context.name.key).Add("UploadId", upload.id);
+  xml.Add("Bucket", context.name.bucket).Add("Key", context.name.key).Add("UploadId", upload.keys.id);
   AddOwner(xml, "Initiator");
   AddOwner(xml);
   xml.Add("StorageClass", "STANDARD").AddNumber("PartNumberMarker", marker).AddNumber("MaxParts", max_count);
   AddChecksumAlgorithmAndType(xml, upload.record.object.content.checksum);
-  ListPage page = co_await context.storage.List(GetPartPrefix(upload.id), GetPartKey(upload.id, marker), max_count + 1);
-  // The end of the upload deletes its parts.
-  if (!KASKADE_PLANTED_BUG("s3_parts_of_ended_upload")) co_await context.uploads.GetActive(context.name, upload.id);
+  ListPage page = co_await context.uploads.ListParts(upload, marker, max_count + 1);
   xml.AddBoolean("IsTruncated", page.truncated || page.objects.size() > max_count);
   page.objects.resize(std::min(page.objects.size(), max_count));
   for (const ObjectInfo& info : page.objects) {

@@ -1,56 +1,42 @@
 #pragma once
 
-// The record of a multipart upload, and the steps that finish a completion (journal/s3-completion.md). Any gateway may
-// take any step, and may stop at any point. Every function throws S3Error.
-//
-// A completion records the version of the object that it replaces, and writes a tentative object conditional on that
-// version. It takes effect if the record then changes to kCompleted. Whoever meets a tentative object makes that change
-// before it uses the object. So if the object is overwritten while the phase is still kCompleting, no request has seen
-// it, and the upload can be reopened.
-//
-// Frequent puts would reopen it for ever. So a completion without a condition counts as having taken effect just before
-// a put without a condition, provided that no request can have seen the upload open since: `is_supersedable`.
+// The records at the keys of upload_keys.h, and the batches that end an upload.
 
 #include <optional>
 #include <string>
 
-#include "gateway/buckets/bucket_catalog.h"
+#include "gateway/multipart/upload_keys.h"
+#include "gateway/storage.h"
 
 namespace kaskade::gateway {
 
-struct StoredUpload {
-  // Whether a completion has taken effect, even if its object is gone.
-  bool WasCompleted() const { return record.phase == UploadPhase::kCompleted || state.released_after_completion; }
-
-  std::string id;
-  UploadRecord record;
-  UploadState state;
-  std::optional<Version> version;  // Unset if the record is not stored.
-  Bytes payload;
+struct OpenUploadRecord {
+  uint64_t created_unix_us = 0;
+  ObjectRecord object;  // Only the upload ID, the headers and the kind of checksum.
 };
 
-// Returns the record as it is stored, maybe in phase kCompleting.
-Task<std::optional<StoredUpload>> ReadUpload(Storage& storage, std::string upload_id);
-// Stores `upload` if its record still has `upload.version`, and updates that. Returns false after a conflict.
-Task<bool> WriteUpload(Storage& storage, StoredUpload& upload);
-// WriteUpload, in phase kReleased.
-Task<bool> ReleaseUpload(Storage& storage, StoredUpload& upload);
+// At UploadKeys::GetUnusedPartsKey.
+struct UsedPartsRecord {
+  static UsedPartsRecord FromManifest(const Manifest& manifest);
+  bool Contains(uint32_t number) const;
 
-// Copies the record of `upload` to a key that stays until its bucket is deleted, and that no sweep reads. Requires:
-// phase kReleased.
-Task<> WriteCompletionResult(Storage& storage, const StoredUpload& upload);
-// Returns that copy, without a version.
-Task<std::optional<StoredUpload>> ReadCompletionResult(Storage& storage, const BucketIdentity& bucket,
-                                                       std::string upload_id);
+  std::string bitmap;  // By part number.
+};
 
-// Finishes or cancels a running completion, and returns the record in a phase other than kCompleting.
-Task<std::optional<StoredUpload>> SettleUpload(Storage& storage, BucketCatalog& buckets,
-                                               std::optional<StoredUpload> upload);
+SideRecord MakeAttemptRecord(const UploadKeys& keys, const std::string& data_id);
+SideRecord MakePartRecord(const UploadKeys& keys, const PartRecord& part);
+// Returns the attempt or the part that `info` holds. An attempt has the number 0. A salvaged record yields nothing.
+std::optional<PartRecord> FindPartRecord(const ObjectInfo& info);
+// Returns the record that answers a repetition of the completion of `object`.
+SideRecord MakeResultRecord(const UploadKeys& keys, ObjectRecord object);
+SideRecord MakeUnusedPartsRecord(const UploadKeys& keys, const Manifest& manifest);
 
-inline bool IsTentative(const ObjectInfo& object) { return object.metadata.contains(kTentativeName); }
-// Returns `object` if it is not tentative. Otherwise settles its completion, and returns what its key then holds.
-Task<std::optional<ObjectInfo>> ConfirmObject(Storage& storage, BucketCatalog& buckets,
-                                              std::optional<ObjectInfo> object);
+// Whichever write replaces or deletes an object with this metadata also makes its parts garbage.
+Metadata EncodeMultipartObjectRecord(const UploadKeys& keys, const ObjectRecord& object);
+
+// Ends the upload whose record is at `open_key`, and makes its parts garbage. Returns false if the record is absent, or
+// does not have `version`. It needs no free space.
+Task<bool> DiscardUpload(Storage& storage, std::string open_key, std::optional<Version> version);
 
 // Whether `object` consists of the parts of `upload_id`. False if it has no record, although its payload may list them.
 bool RefersToUpload(const std::optional<ObjectInfo>& object, const std::string& upload_id);

@@ -1,7 +1,7 @@
 #include "gateway/objects/object_reader.h"
 
 #include "base/instrumentation.h"
-#include "gateway/multipart/upload_records.h"
+#include "gateway/legacy/open_upload_converter.h"
 #include "gateway/runtime/request_scope.h"
 
 namespace kaskade::gateway {
@@ -21,12 +21,11 @@ void ThrowNoSuchKey() { throw S3Error(kNoSuchKey, "The specified key does not ex
 void ThrowPreconditionFailed() { throw S3Error(kPreconditionFailed, "A precondition of the request does not hold."); }
 
 Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets,
-                                                   const BucketIdentity& bucket, std::string key, bool needs_record) {
+                                                   const BucketIdentity& bucket, std::string key) {
   std::optional<ObjectInfo> info = co_await storage.Head(bucket.GetObjectKey(key));
-  info = co_await ConfirmObject(storage, buckets, std::move(info));
+  info = co_await legacy::ConfirmObject(storage, std::move(info));
   if (!info) co_return std::nullopt;
-  StoredObject object{.version = info->version};
-  if (needs_record || HasRecord(*info)) object = StoredObject::Decode(*info);
+  StoredObject object = StoredObject::Decode(*info);
   if (object.record.placeholder) co_return object;
   const bool retained = co_await buckets.RetainAfterRead(bucket, key, object.version);
   if (!retained) ThrowNoSuchBucket(bucket.name);
@@ -38,8 +37,9 @@ Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketC
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     const Bucket bucket = co_await buckets.GetCached(name.bucket);
     auto reader = std::make_unique<ObjectReader>(storage);
+    reader->bucket_ = bucket;
     reader->native_key_ = bucket.GetObjectKey(name.key);
-    const bool found = co_await reader->ReadRecord(buckets, expected_range);
+    const bool found = co_await reader->ReadRecord(expected_range);
     if (!found) {
       const Bucket current = co_await buckets.GetCurrent(name.bucket);
       if (current.id == bucket.id) ThrowNoSuchKey();
@@ -56,7 +56,7 @@ Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketC
   ThrowTooManyConflicts();
 }
 
-Task<bool> ObjectReader::ReadRecord(BucketCatalog& buckets, std::optional<ByteRange> expected_range) {
+Task<bool> ObjectReader::ReadRecord(std::optional<ByteRange> expected_range) {
   std::optional<ObjectInfo> info;
   if (expected_range) {
     // The bytes of a large object would be dropped again, unless an earlier attempt has reserved their memory.
@@ -72,9 +72,9 @@ Task<bool> ObjectReader::ReadRecord(BucketCatalog& buckets, std::optional<ByteRa
   } else {
     info = co_await storage_.Head(native_key_);
   }
-  if (info && IsTentative(*info)) {
+  if (info && legacy::IsTentative(*info)) {
     download_.reset();
-    info = co_await ConfirmObject(storage_, buckets, std::move(info));
+    info = co_await legacy::ConfirmObject(storage_, std::move(info));
   }
   if (!info) co_return false;
   object_ = StoredObject::Decode(*info);
@@ -149,7 +149,7 @@ Task<> ObjectReader::OpenNextPart() {
   const uint64_t offset = unread_range_.offset - part_offset_;
   download_range_ = {unread_range_.offset, std::min(unread_range_.length, part.content.size - offset)};
   const ByteRange range{offset, download_range_.length};
-  download_ = co_await storage_.OpenDownload(GetPartDataKey(object_.record.upload_id, part.data_id), range);
+  download_ = co_await storage_.OpenDownload(GetPartDataKey(bucket_, object_.record.upload_id, part.data_id), range);
   if (download_) co_return;
   const std::optional<ObjectInfo> current = co_await storage_.Head(native_key_);
   if (RefersToUpload(current, object_.record.upload_id)) {

@@ -15,7 +15,8 @@ namespace kaskade::gateway {
 
 struct StoredObject {
   static StoredObject Decode(const ObjectInfo& info) {
-    return {DecodeRecord<ObjectRecord>(info), info.version, info.modified_unix_us};
+    return {DecodeRecord<ObjectRecord>(info), info.version, info.modified_unix_us,
+            info.metadata.contains(kTagMetadataName)};
   }
 
   std::string GetEtag() const { return FormatEtag(record.content, record.part_count); }
@@ -24,13 +25,12 @@ struct StoredObject {
   ObjectRecord record;
   Version version;
   uint64_t modified_unix_us = 0;
+  bool has_tag = false;
 };
 
 // Reads the object on which a write depends, or its placeholder. `bucket` must have been read during this request.
-// Unless `needs_record` is set, an object that has lost its record is returned with an empty one.
 Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets,
-                                                   const BucketIdentity& bucket, std::string key,
-                                                   bool needs_record = true);
+                                                   const BucketIdentity& bucket, std::string key);
 
 [[noreturn]] void ThrowNoSuchKey();
 [[noreturn]] void ThrowPreconditionFailed();
@@ -59,13 +59,14 @@ class ObjectReader final : public ByteSource {
 
  private:
   // Returns whether the key has an object.
-  Task<bool> ReadRecord(BucketCatalog& buckets, std::optional<ByteRange> expected_range);
+  Task<bool> ReadRecord(std::optional<ByteRange> expected_range);
   bool KeepDownloadIfReserved(RequestScope* scope, size_t size);
   // Drops the first `size` bytes of `download_`. Returns false if its version is gone.
   Task<bool> SkipBytes(uint64_t size);
   Task<> OpenNextPart();
 
   Storage& storage_;
+  BucketIdentity bucket_;
   std::string native_key_;
   StoredObject object_;
   Manifest parts_;

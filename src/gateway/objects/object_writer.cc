@@ -4,7 +4,6 @@
 
 #include "base/instrumentation.h"
 #include "base/log.h"
-#include "gateway/multipart/completion_intent.h"
 #include "gateway/objects/content_hasher.h"
 #include "gateway/runtime/memory_budget.h"
 #include "gateway/runtime/request_scope.h"
@@ -26,21 +25,33 @@ void CheckSize(uint64_t size) {
   throw S3Error(kConditionalRequestConflict, "A concurrent write changed the key. Send the request again.");
 }
 
-// Checks `condition` against the current object, and returns the native condition that keeps it true.
-Task<Condition> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket,
-                                  const std::string& key, const WriteCondition& condition) {
-  if (condition.IsEmpty()) co_return Condition();
-  const std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
-  const Condition native_condition = RequireVersion(current ? std::optional(current->version) : std::nullopt);
-  if (condition.copied_version &&
-      condition.copied_version != std::pair(bucket.GetObjectKey(key), native_condition.version)) {
-    ThrowConcurrentWrite();
-  }
-  condition.Check(current);
-  co_return native_condition;
+// Returns the native condition that keeps `condition` true, which holds for `current`. One on the tag survives the
+// writes that keep `condition` true, so they cannot starve the request.
+KeyCondition MakeNativeCondition(const WriteCondition& condition, const std::optional<StoredObject>& current) {
+  if (!current) return RequireKeyVersion("", std::nullopt);
+  const bool is_only_if_match =
+      !condition.if_none_match && !condition.size && !condition.modified_unix_s && !condition.copied_version;
+  if (!current->has_tag || !is_only_if_match) return RequireKeyVersion("", current->version);
+  const bool matches_any_etag = condition.if_match == "*" || KASKADE_PLANTED_BUG("s3_if_match_ignores_tag");
+  return {.kind = KeyCondition::Kind::kTagStartsWith,
+          .tag = matches_any_etag ? std::string(kObjectTagPrefix) : MakeObjectTag(current->record)};
 }
 
 }  // namespace
+
+Task<Batch> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket,
+                              const std::string& key, const WriteCondition& condition) {
+  Batch batch;
+  if (condition.IsEmpty()) co_return batch;
+  const std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
+  if (condition.copied_version &&
+      condition.copied_version != std::pair(bucket.GetObjectKey(key), current ? current->version : Version())) {
+    ThrowConcurrentWrite();
+  }
+  condition.Check(current);
+  batch.conditions.push_back(MakeNativeCondition(condition, current));
+  co_return batch;
+}
 
 void WriteCondition::Check(const std::optional<StoredObject>& current) const {
   if (!current || current->record.placeholder) {
@@ -107,18 +118,20 @@ Task<> ContentWriter::WriteChunk(Bytes chunk) {
   return storage_.WriteChunk(*upload_, std::move(chunk));
 }
 
-Task<std::optional<Version>> ContentWriter::Commit(Metadata metadata, Condition condition) {
+Task<std::optional<Version>> ContentWriter::Commit(Metadata metadata, Batch batch) {
   RequestScope* scope = co_await CurrentScope();
   // Sending the same bytes again after a conflict is no progress.
   const RequestScope::PayloadTransfer transfer(std::exchange(was_sent_, true) ? nullptr : scope);
-  if (upload_) co_return co_await storage_.FinishUpload(*upload_, std::move(metadata), condition);
-  co_return co_await storage_.Put(native_key_, buffered_data_, std::move(metadata), condition);
+  Task<WriteResult> write = upload_
+                                ? storage_.FinishUpload(*upload_, std::move(metadata), std::move(batch))
+                                : storage_.PutBatch(native_key_, buffered_data_, std::move(metadata), std::move(batch));
+  const WriteResult result = co_await write;
+  co_return result.version;
 }
 
 Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
                                  const ContentSource& source, std::vector<Field> headers,
-                                 const WriteCondition& condition, RecentPuts* recent_puts,
-                                 PutSequencer::Put* sequenced_put) {
+                                 const WriteCondition& condition, PutSequencer::Put* sequenced_put) {
   // Not the cache: the outcome of a write to a deleted bucket is unknown if another write replaces it there.
   const Bucket bucket = co_await buckets.GetCurrent(name.bucket);
   co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);  // Fails before the body is sent.
@@ -128,16 +141,10 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
   ObjectRecord record;
   record.content = co_await writer.Receive(source);
   record.headers = std::move(headers);
-  Metadata metadata = EncodeObjectRecord(record);
-  if (condition.IsEmpty() || KASKADE_PLANTED_BUG("s3_conditional_put_supersedes"))
-    metadata.try_emplace(kUnconditionalName);
-  const bool is_repeated = recent_puts != nullptr && recent_puts->RecordPut(native_key, record.content.md5);
+  const Metadata metadata = EncodeObjectRecord(record);
   for (int attempt = 0;; ++attempt) {
     co_await storage.WaitBeforeAttempt(attempt);
-    if ((is_repeated || !condition.IsEmpty()) && !condition.copied_version) {
-      co_await YieldToCompletion(storage, native_key);
-    }
-    const Condition native_condition = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
+    Batch batch = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
     if (attempt > 0 && !writer.IsBuffered()) ThrowConcurrentWrite();
     if (sequenced_put != nullptr && attempt == 0) {
       const bool has_turn = co_await sequenced_put->WaitForTurn(source.bytes.GetArrivalTime());
@@ -146,7 +153,7 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
         co_return WrittenContent{std::move(record.content)};
       }
     }
-    const std::optional<Version> version = co_await writer.Commit(metadata, native_condition);
+    const std::optional<Version> version = co_await writer.Commit(metadata, std::move(batch));
     if (!version) continue;
     const bool retained = co_await buckets.RetainAfterWrite(bucket, name.key, *version);
     if (!retained) ThrowNoSuchBucket(name.bucket);
@@ -159,13 +166,6 @@ Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdenti
                     const WriteCondition& condition) {
   const std::string native_key = bucket.GetObjectKey(key);
   if (condition.IsEmpty()) {
-    // Deleting a placeholder would make its completion start again, for as long as deletes arrive.
-    try {
-      const std::optional<ObjectInfo> info = co_await storage.Head(native_key);
-      if (!info || IsPlaceholder(*info)) co_return;
-    } catch (const S3Error& error) {
-      if (error.code() != kInternalError) throw;  // A damaged object can still be deleted.
-    }
     co_await storage.Delete(native_key);
     co_return;
   }

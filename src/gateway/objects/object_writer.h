@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "gateway/buckets/bucket_catalog.h"
-#include "gateway/multipart/completion_intent.h"
 #include "gateway/objects/object_reader.h"
 #include "gateway/objects/put_sequencer.h"
 
@@ -63,8 +62,8 @@ class ContentWriter {
 
   // Reads and verifies all of `source`.
   Task<Content> Receive(const ContentSource& source);
-  // Yields nothing if `condition` does not hold.
-  Task<std::optional<Version>> Commit(Metadata metadata, Condition condition);
+  // Yields nothing if a condition of `batch` does not hold.
+  Task<std::optional<Version>> Commit(Metadata metadata, Batch batch);
 
   bool IsBuffered() const { return upload_ == nullptr; }
 
@@ -78,11 +77,15 @@ class ContentWriter {
   bool was_sent_ = false;
 };
 
+// Checks `condition` against the current object, and returns a batch for that object's key whose conditions keep it
+// true.
+Task<Batch> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket,
+                              const std::string& key, const WriteCondition& condition);
+
 // With `sequenced_put`, `condition` must be empty, and the result of a superseded put has only its content.
 Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
                                  const ContentSource& source, std::vector<Field> headers,
-                                 const WriteCondition& condition, RecentPuts* recent_puts = nullptr,
-                                 PutSequencer::Put* sequenced_put = nullptr);
+                                 const WriteCondition& condition, PutSequencer::Put* sequenced_put = nullptr);
 
 // Succeeds if the key is absent, unless `condition.if_match` is set. `bucket` must have been read during this request.
 Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket, std::string key,

@@ -5,7 +5,6 @@
 #include "gateway/browser/form_upload.h"
 #include "gateway/handlers.h"
 #include "gateway/http/date.h"
-#include "gateway/multipart/completion_intent.h"
 #include "gateway/objects/copy_source.h"
 #include "gateway/request_options.h"
 #include "gateway/responses.h"
@@ -87,10 +86,6 @@ void ValidateListedObject(const XmlElement& element) {
 // Reads the source once, and writes it. Throws ConditionalRequestConflict if a write of the target interferes.
 Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copies_headers, bool is_self_copy) {
   const S3Request& request = context.request;
-  if (is_self_copy) {  // Any wait after its read would invite a conflict.
-    const Bucket bucket = co_await context.buckets.GetCached(context.name.bucket);
-    co_await YieldToCompletion(context.storage, bucket.GetObjectKey(context.name.key));
-  }
   const CopySource copy_source = co_await OpenCopySource(context);
   const ObjectRecord& record = copy_source.reader->GetObject().record;
   if (algorithm == Algorithm::kNone) algorithm = record.content.checksum.algorithm;
@@ -100,8 +95,7 @@ Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copi
     condition.copied_version.emplace(copy_source.reader->GetNativeKey(), copy_source.reader->GetObject().version);
   }
   std::vector<Field> headers = copies_headers ? record.headers : GetStoredHeaders(request);
-  co_return co_await WriteObject(context.storage, context.buckets, context.name, source, std::move(headers), condition,
-                                 context.recent_puts);
+  co_return co_await WriteObject(context.storage, context.buckets, context.name, source, std::move(headers), condition);
 }
 
 Task<HttpResponse> StoreBody(Context& context, bool is_form) {
@@ -111,7 +105,7 @@ Task<HttpResponse> StoreBody(Context& context, bool is_form) {
   if (condition.IsEmpty()) sequenced_put.emplace(*context.put_sequencer, context.storage.GetExecutor(), context.name);
   const WrittenContent written =
       co_await WriteObject(context.storage, context.buckets, context.name, source, GetStoredHeaders(context.request),
-                           condition, context.recent_puts, sequenced_put ? &*sequenced_put : nullptr);
+                           condition, sequenced_put ? &*sequenced_put : nullptr);
   const Content& content = written.content;
   HttpResponse response =
       MakeUploadResponse(content, is_form ? MakeFormResponse(context.request, FormatEtag(content)) : HttpResponse());

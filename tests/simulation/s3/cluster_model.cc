@@ -2,22 +2,18 @@
 
 #include <algorithm>
 #include <memory>
+#include <span>
 
 #include "base/check.h"
-#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "support/gateway/feed_model.h"
 
 namespace kaskade::simulation::s3 {
 namespace {
 
 std::string DescribeResult(const Result<Version>& result) {
   return result.ok() ? fmt::format("v{}", result->index) : DescribeStatusCode(result.code());
-}
-
-bool IsConditionTrue(const Condition& condition, const Object* current) {
-  if (condition.kind == Condition::Kind::kAbsent) return current == nullptr;
-  return condition.kind == Condition::Kind::kNone || (current != nullptr && current->info.version == condition.version);
 }
 
 size_t CountMetadataBytes(const Metadata& metadata) {
@@ -40,9 +36,13 @@ struct Listing {
 }  // namespace
 
 ClusterModel::ClusterModel(Environment& environment)
-    : groups(environment.scenario.group_count),
-      environment_(environment),
-      placement_seed_(environment.random.DrawBits()) {
+    : groups(environment.scenario.group_count), environment_(environment) {
+  // The ranges have random boundaries, so that each seed places the fixed keys differently.
+  const size_t range_size = UINT32_MAX / groups.size();
+  for (size_t index = 0; index + 1 < groups.size(); ++index) {
+    groups[index].range.last = index * range_size + range_size / 2 + environment.random.DrawBits() % range_size;
+    groups[index + 1].range.first = groups[index].range.last + 1;
+  }
   for (Group& group : groups) {
     group.last_index = uint64_t{1000} * environment.random.DrawIndex(9);  // Versions of two groups are unrelated.
     group.clock_error = environment.random.DrawFlag(0.3) ? environment.DrawClockError() : 0s;
@@ -51,8 +51,13 @@ ClusterModel::ClusterModel(Environment& environment)
 
 KeyLocation ClusterModel::Locate(const std::string& key) const {
   KASKADE_CHECK(!key.empty() && key.size() <= kMaxKeySize);
-  const uint32_t group = Random(HashKey(key) ^ placement_seed_).DrawIndex(groups.size());
-  return {group, groups[group].lineage};
+  const uint32_t group = GetGroupOfHash(GetKeyHash(key));
+  return {group, groups[group].lineage, (uint64_t{groups[group].range.last} << 32) | UINT32_MAX, true};
+}
+
+uint32_t ClusterModel::GetGroupOfHash(uint64_t hash) const {
+  return std::ranges::lower_bound(groups, hash >> 32, {}, [](const Group& group) { return group.range.last; }) -
+         groups.begin();
 }
 
 std::map<std::string, Object> ClusterModel::LoseGroup(size_t group) {
@@ -85,10 +90,12 @@ void ClusterModel::SendReply(Callback<Result<T>> done, Result<T> result) {
 void ClusterModel::StartRead(uint32_t caller, std::string key, Callback<Result<Object>> done) {
   environment_.Schedule(environment_.DrawMessageDelay(), [this, caller, key = std::move(key), done = std::move(done)] {
     const Group& group = GetGroup(key);
-    const auto found = group.objects.find(key);
     Result<Object> result = Status(StatusCode::kNotFound, "");
-    if (found != group.objects.end()) result = found->second;
-    if (DrawFailure(group)) result = Status(StatusCode::kUnavailable, "injected");
+    if (const Object* object = gateway::FindObject(group.objects, key)) result = *object;
+    if (DrawFailure(group)) {
+      result = Status(StatusCode::kUnavailable, "injected");
+      observer->HandleFault(caller);
+    }
     KASKADE_TRACE(environment_, "    g{} read {:?}: {}", caller, key,
                   DescribeResult(result.ok() ? Result<Version>(result->info.version) : result.status()));
     SendReply(done, std::move(result));
@@ -98,6 +105,7 @@ void ClusterModel::StartRead(uint32_t caller, std::string key, Callback<Result<O
 void ClusterModel::StartWrite(uint32_t caller, Write write, Callback<Result<Version>> done) {
   Duration delay = environment_.DrawMessageDelay();
   if (DrawFailure(GetGroup(write.key))) {
+    observer->HandleFault(caller);
     const bool is_unknown = environment_.random.DrawFlag(0.8);
     const Status status(is_unknown ? StatusCode::kOutcomeUnknown : StatusCode::kUnavailable, "injected");
     KASKADE_TRACE(environment_, "    g{} write {:?}: {}", caller, write.key, DescribeResult(status));
@@ -106,12 +114,15 @@ void ClusterModel::StartWrite(uint32_t caller, Write write, Callback<Result<Vers
     delay = environment_.random.DrawFlag(0.5) ? environment_.DrawLongDelay() : 0s;
   }
   ++pending_write_count_;
-  environment_.Schedule(delay, [this, caller, write = std::move(write), done = std::move(done)] {
-    --pending_write_count_;
-    const Result<Version> result = ApplyWrite(caller, write);
-    if (done) return SendReply(done, result);
-    if (result.ok()) KASKADE_COVER("s3_write_of_unknown_outcome_applied");
-  });
+  environment_.Schedule(
+      delay, [this, caller, start_time = environment_.GetTime(), write = std::move(write), done = std::move(done)] {
+        --pending_write_count_;
+        const Result<Version> result = ApplyWrite(caller, write);
+        if (result.ok()) observer->HandleWrite(caller, write, start_time);
+        if (result.code() == StatusCode::kNoSpace) observer->HandleFault(caller);
+        if (done) return SendReply(done, result);
+        if (result.ok()) KASKADE_COVER("s3_write_of_unknown_outcome_applied");
+      });
 }
 
 bool ClusterModel::HasSpace(const Write& write, const Object* current) const {
@@ -120,46 +131,52 @@ bool ClusterModel::HasSpace(const Write& write, const Object* current) const {
   if (condition.kind == Condition::Kind::kNone || metadata.empty() || metadata.begin()->first != kReclaimMetadataName) {
     return false;
   }
-  if (!environment_.scenario.is_exhausted || !IsConditionTrue(condition, current)) return true;
+  if (!environment_.scenario.is_exhausted || !gateway::IsConditionTrue(condition, current)) return true;
   return write.data->empty() && current != nullptr &&
          CountMetadataBytes(metadata) <= CountMetadataBytes(current->info.metadata) + current->data.size();
 }
 
 Result<Version> ClusterModel::ApplyWrite(uint32_t caller, const Write& write) {
   Group& group = GetGroup(write.key);
-  const auto found = group.objects.find(write.key);
-  const Object* current = found != group.objects.end() ? &found->second : nullptr;
   const Condition& condition = write.options.condition;
-  Result<Version> result = Version{std::max<uint64_t>(group.lineage, 1), ++group.last_index};
-  if (!HasSpace(write, current)) {
-    result = Status(StatusCode::kNoSpace, "injected");
-  } else if (!IsConditionTrue(condition, current)) {
-    result = Status(StatusCode::kConditionFailed, "");
-  } else if (write.data) {
-    const uint64_t unix_us = environment_.GetUnixMicroseconds(group.clock_error);
-    group.objects[write.key] = {{write.key, *result, write.data->size(), 0, unix_us, write.options.metadata},
-                                *write.data};
-  } else if (current != nullptr) {
-    group.objects.erase(found);
-  } else {
-    result = Status(StatusCode::kNotFound, "");
+  const Version version{std::max<uint64_t>(group.lineage, 1), ++group.last_index};
+  Result<Version> result = Status(StatusCode::kNoSpace, "injected");
+  if (HasSpace(write, gateway::FindObject(group.objects, write.key))) {
+    result = ApplyNativeWrite(group.objects, write, version, environment_.GetUnixMicroseconds(group.clock_error));
   }
   KASKADE_TRACE(environment_, "    g{} {} {:?}{}: {}", caller, write.data ? "PUT" : "DELETE", write.key,
                 condition.kind == Condition::Kind::kNone ? "" : fmt::format(" if v{}", condition.version.index),
                 DescribeResult(result));
+  for (const SideRecord& record : write.options.batch.side_records) {
+    if (result.ok()) KASKADE_TRACE(environment_, "       and {} {:?}", record.is_delete ? "DELETE" : "PUT", record.key);
+  }
   return result;
+}
+
+void ClusterModel::StartFeedRead(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done) {
+  environment_.Schedule(environment_.DrawMessageDelay(), [=, this] {
+    const Group& group = groups.at(query.group);
+    if (DrawFailure(group)) return SendReply<FeedPage>(done, Status(StatusCode::kUnavailable, "injected"));
+    const FeedPage page{.range = group.range,
+                        .lineage = group.lineage,
+                        .applied = {std::max<uint64_t>(group.lineage, 1), group.last_index},
+                        .unix_us = environment_.GetUnixMicroseconds(group.clock_error)};
+    SendReply<FeedPage>(done, gateway::FillModelPage(page, group.objects, query, limit, filter));
+  });
 }
 
 void ClusterModel::StartListing(uint32_t caller, ListOptions options, Callback<Result<ListPage>> done) {
   KASKADE_CHECK(options.limit > 0 && options.limit <= 10'000 && options.start_after.size() <= kMaxKeySize);
-  const auto listing = std::make_shared<Listing>(Listing{std::move(options), std::move(done), groups.size()});
-  for (const Group& group : groups) {
+  const std::span<const Group> listed_groups =
+      options.hash ? std::span(groups).subspan(GetGroupOfHash(*options.hash), 1) : std::span(groups);
+  const auto listing = std::make_shared<Listing>(Listing{std::move(options), std::move(done), listed_groups.size()});
+  for (const Group& group : listed_groups) {
     environment_.Schedule(environment_.DrawMessageDelay(), [this, caller, listing, &group] {
       const ListOptions& options = listing->options;
       std::vector<ObjectInfo>& objects = listing->page.objects;
       for (auto item = group.objects.lower_bound(options.prefix);
            item != group.objects.end() && item->first.starts_with(options.prefix); ++item) {
-        if (item->first > options.start_after) objects.push_back(item->second.info);
+        if (gateway::IsListed(item->first, options)) objects.push_back(item->second.info);
       }
       listing->has_failed = listing->has_failed || environment_.GetTime() < group.outage_end;
       if (--listing->missing_count > 0) return;

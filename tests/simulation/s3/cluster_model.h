@@ -5,8 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "client/feed/feed_source.h"
 #include "kaskade/client.h"
 #include "simulation/s3/environment.h"
+#include "support/gateway/batch_model.h"
 
 namespace kaskade::simulation::s3 {
 
@@ -15,17 +17,23 @@ namespace kaskade::simulation::s3 {
 class ClusterModel {
  public:
   struct Group {
-    std::map<std::string, Object> objects;
+    gateway::NativeObjects objects;
+    HashRange range;
     uint64_t lineage = 0;
     uint64_t last_index = 0;
     Duration clock_error{};
     TimePoint outage_end;
   };
 
-  struct Write {
-    std::string key;
-    std::optional<Bytes> data;  // Nothing for a delete.
-    PutOptions options;
+  using Write = gateway::NativeWrite;
+
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // Runs after `write`, which the gateway `caller` sent at `start_time`, has been applied.
+    virtual void HandleWrite(uint32_t caller, const Write& write, TimePoint start_time) = 0;
+    // Runs if a request of that gateway fails or is cancelled.
+    virtual void HandleFault(uint32_t caller) = 0;
   };
 
   explicit ClusterModel(Environment& environment);
@@ -34,6 +42,7 @@ class ClusterModel {
   void StartRead(uint32_t caller, std::string key, Callback<Result<Object>> done);
   void StartWrite(uint32_t caller, Write write, Callback<Result<Version>> done);
   void StartListing(uint32_t caller, ListOptions options, Callback<Result<ListPage>> done);
+  void StartFeedRead(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done);
 
   KeyLocation Locate(const std::string& key) const;
 
@@ -46,10 +55,12 @@ class ClusterModel {
   bool IsSettled() const { return pending_write_count_ == 0; }
 
   std::vector<Group> groups;
-  TimePoint full_end;  // Until then the disks are full.
+  Observer* observer = nullptr;  // Must be set.
+  TimePoint full_end;            // Until then the disks are full.
 
  private:
   Group& GetGroup(const std::string& key) { return groups[Locate(key).group]; }
+  uint32_t GetGroupOfHash(uint64_t hash) const;
   bool DrawFailure(const Group& group);
   bool HasSpace(const Write& write, const Object* current) const;
   Result<Version> ApplyWrite(uint32_t caller, const Write& write);
@@ -57,7 +68,6 @@ class ClusterModel {
   void SendReply(Callback<Result<T>> done, Result<T> result);
 
   Environment& environment_;
-  const uint64_t placement_seed_;
   uint64_t last_term_ = 1;
   size_t pending_write_count_ = 0;
 };

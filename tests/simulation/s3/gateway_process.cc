@@ -3,6 +3,9 @@
 #include "base/cancellation.h"
 #include "base/instrumentation.h"
 #include "base/text.h"
+#include "gateway/multipart/garbage_collector.h"
+#include "simulation/s3/history.h"
+#include "simulation/s3/http_codec.h"
 #include "wire/common_prefix.h"
 
 namespace kaskade::simulation::s3 {
@@ -69,8 +72,9 @@ class BufferedDownload final : public Download {
 
 }  // namespace
 
-GatewayProcess::GatewayProcess(Environment& environment, ClusterModel& cluster, uint32_t id)
+GatewayProcess::GatewayProcess(Environment& environment, ClusterModel& cluster, uint32_t id, bool is_released)
     : id(id),
+      is_released(is_released),
       environment_(environment),
       cluster_(cluster),
       uptime_at_start_(environment.random.DrawDuration(1s, 1000h)),
@@ -78,18 +82,75 @@ GatewayProcess::GatewayProcess(Environment& environment, ClusterModel& cluster, 
       service_(*this, *this, {{std::string(kAccessKey), {std::string(kSecretKey), false}}}, shared_state_,
                kMinPartSize),
       storage_(*this, *this),
-      sweeper_(storage_, environment.scenario.sweep) {
-  KASKADE_TRACE(environment_, "g{} starts with a clock error of {} s", id, ToSeconds(clock_error_));
+      sweeper_(storage_, environment.scenario.sweep),
+      conversion_(storage_, environment.scenario.sweep.reader_grace_period),
+      cursors_(storage_, *this,
+               {.interval = environment.scenario.sweep.interval,
+                .page_size = environment.scenario.max_page_size,
+                .range_count = environment.scenario.range_count},
+               [this] { return LoadRules(); }) {
+  KASKADE_TRACE(environment_, "g{}{} starts with a clock error of {} s", id, is_released ? " of release 0.2.0" : "",
+                ToSeconds(clock_error_));
 }
 
 Task<> GatewayProcess::RunSweep() {
   if (std::exchange(is_sweeping_, true)) co_return;
-  co_await sweeper_.RunPassIfDue();
+  const auto run_job = [&](size_t index) -> Task<> {
+    try {
+      if (is_released) co_return co_await released_gateway_.Sweep();
+      if (index == 0) co_await sweeper_.RunPassIfDue();
+      if (index == 1) co_await conversion_.RunIfDue();
+      for (bool has_backlog = index == 2; has_backlog && !has_crashed_;) has_backlog = co_await cursors_.RunPassIfDue();
+    } catch (const gateway::S3Error& error) {
+      KASKADE_TRACE(environment_, "g{} ends job {}: {}", id, index, error.what());
+    }
+  };
+  co_await gateway::RunConcurrently(*this, is_released ? 1 : 3, run_job);
   is_sweeping_ = false;
+}
+
+Task<gateway::DelayedRules> GatewayProcess::LoadRules() {
+  const gateway::SweepOptions& options = environment_.scenario.sweep;
+  gateway::DelayedRules rules{MakeUploadRules(storage_, options.reader_grace_period, options.upload_lifetime)};
+  co_return rules;
+}
+
+bool IsSentToReleasedGateways(const Request& request) {
+  using enum Action;
+  const Action action = request.action;
+  return action == kCreateUpload || (gateway::legacy::IsUploadId(request.upload_id) &&
+                                     (action == kUploadPart || action == kCompleteUpload || action == kAbortUpload));
+}
+
+Task<Response> GatewayProcess::RunReleasedRequest(const Request& request) {
+  const gateway::ObjectName name{GetBucketName(GetBucketIndex(request.object)), GetKeyName(request.object)};
+  Response response{.etag = request.etag};
+  try {
+    if (request.action == Action::kCreateUpload) {
+      const std::vector<gateway::Field> headers = {{std::string(kTagHeader), std::to_string(request.tag)}};
+      response.upload_id = co_await released_gateway_.Create(name, headers);
+    } else if (request.action == Action::kUploadPart) {
+      co_await released_gateway_.WritePart(name, request.upload_id, request.part_number, request.data);
+    } else if (request.action == Action::kAbortUpload) {
+      co_await released_gateway_.Abort(name, request.upload_id);
+    } else {
+      gateway::CompletionRequest completion;
+      for (const auto& [number, etag] : request.part_etags) completion.parts.push_back({number, etag});
+      if (!request.if_match.empty()) completion.condition.if_match = request.if_match;
+      if (request.if_none_match) completion.condition.if_none_match = "*";
+      co_await released_gateway_.Complete(name, request.upload_id, completion);
+    }
+  } catch (const gateway::S3Error& error) {
+    response = {std::string(error.code().name), error.what()};
+  }
+  // The converter may have moved the result of a completion. It waits until the nodes refuse this release.
+  if (request.action == Action::kCompleteUpload && response.error == "NoSuchUpload") response.error = "SlowDown";
+  co_return response;
 }
 
 void GatewayProcess::Crash() {
   if (!std::exchange(has_crashed_, true)) KASKADE_TRACE(environment_, "FAULT g{} crashes", id);
+  cluster_.observer->HandleFault(id);
   pause_end_ = TimePoint();
 }
 
@@ -125,11 +186,16 @@ template <typename T>
 bool GatewayProcess::CheckCancellation(Callback<Result<T>>& done, StatusCode code) {
   const std::shared_ptr<CancellationScope> scope = CancellationScope::GetActive();
   if (has_crashed_ || (scope && scope->IsCancelled())) {
+    cluster_.observer->HandleFault(id);
     environment_.Schedule(0s, [done] { done(Status(StatusCode::kCancelled, "crashed or cancelled")); });
     return true;
   }
   if (!scope) return false;
-  const auto callback = std::make_shared<CancellableCallback<T>>(std::move(done), code);
+  const auto report_result = [this, scope, done = std::move(done)](Result<T> result) {
+    if (scope->IsCancelled()) cluster_.observer->HandleFault(id);
+    done(std::move(result));
+  };
+  const auto callback = std::make_shared<CancellableCallback<T>>(report_result, code);
   scope->Add(*callback);
   done = [callback](Result<T> result) { callback->Complete(std::move(result)); };
   return false;
@@ -185,6 +251,19 @@ void GatewayProcess::ListDelimited(ListOptions options, std::string delimiter, C
 
 void GatewayProcess::Locate(std::string key, Callback<Result<KeyLocation>> done) {
   environment_.Schedule(0s, [done = std::move(done), location = cluster_.Locate(key)] { done(location); });
+}
+
+void GatewayProcess::ListFeedGroups(HashRange range, Callback<Result<std::vector<FeedGroup>>> done) {
+  std::vector<FeedGroup> groups;
+  for (GroupId group = 0; group < cluster_.groups.size(); ++group) {
+    const HashRange group_range = cluster_.groups[group].range;
+    if (range.Contains({group_range.first, group_range.first})) groups.push_back({group, group_range});
+  }
+  environment_.Schedule(0s, [done = std::move(done), groups] { done(groups); });
+}
+
+void GatewayProcess::ReadFeedPage(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done) {
+  if (!CheckCancellation(done)) cluster_.StartFeedRead(query, limit, std::move(filter), std::move(done));
 }
 
 std::shared_ptr<Upload> GatewayProcess::StartUpload(std::string key) {

@@ -3,24 +3,28 @@
 #include <memory>
 #include <string>
 
-#include "gateway/multipart/sweeper.h"
+#include "gateway/legacy/conversion_pass.h"
+#include "gateway/lifecycle/delayed_cursors.h"
 #include "gateway/s3_service.h"
 #include "simulation/s3/cluster_model.h"
+#include "support/gateway/released_gateway.h"
 
 namespace kaskade::simulation::s3 {
 
 inline constexpr std::string_view kAccessKey = "access";
 inline constexpr std::string_view kSecretKey = "secret";
 
-// One life of a gateway: the product's S3 service and sweeper, with their native client, thread and clocks.
+// One life of a gateway: the product's S3 service and background jobs, with their native client, thread and clocks.
 //
 // After a crash its native requests fail without effect, so its coroutines end by themselves and change nothing.
-class GatewayProcess final : public Client, public gateway::Executor {
+class GatewayProcess final : public Client, public gateway::Executor, public FeedSource {
  public:
-  GatewayProcess(Environment& environment, ClusterModel& cluster, uint32_t id);
+  GatewayProcess(Environment& environment, ClusterModel& cluster, uint32_t id, bool is_released);
 
   gateway::S3Service& GetService() { return service_; }
-  // Does nothing while an earlier pass of this process runs.
+  // Requires: `is_released`, and IsSentToReleasedGateways(request).
+  Task<Response> RunReleasedRequest(const Request& request);
+  // Runs all background jobs at once. Does nothing while an earlier call for this process runs.
   Task<> RunSweep();
 
   void Crash();
@@ -44,10 +48,14 @@ class GatewayProcess final : public Client, public gateway::Executor {
   void StartDownload(std::string key, ByteRange range, Callback<Result<std::shared_ptr<Download>>> done) override;
   void Schedule(TimePoint time, std::function<void()> task) override;
   void Locate(std::string key, Callback<Result<KeyLocation>> done) override;
+  void ListFeedGroups(HashRange range, Callback<Result<std::vector<FeedGroup>>> done) override;
+  void ReadFeedPage(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done) override;
 
   const uint32_t id;
+  const bool is_released;  // It runs the multipart protocol of release 0.2.0.
 
  private:
+  Task<gateway::DelayedRules> LoadRules();
   void StartWrite(ClusterModel::Write write, Callback<Result<Version>> done);
   // Returns true, and fails `done`, if the process has crashed or the active scope is cancelled. Otherwise a later
   // cancellation of that scope fails `done` with `code`, while the request continues in the cluster.
@@ -65,7 +73,14 @@ class GatewayProcess final : public Client, public gateway::Executor {
   gateway::SharedState shared_state_;
   gateway::S3Service service_;
   gateway::Storage storage_;
-  gateway::Sweeper sweeper_;
+  gateway::BucketSweeper sweeper_;
+  gateway::legacy::ConversionPass conversion_;
+  gateway::DelayedCursors cursors_;
+  gateway::BucketCatalog released_buckets_{storage_};
+  gateway::legacy::ReleasedGateway released_gateway_{storage_, released_buckets_};
 };
+
+// Whether release 0.2.0 has a model for `request`, and knows its upload.
+bool IsSentToReleasedGateways(const Request& request);
 
 }  // namespace kaskade::simulation::s3

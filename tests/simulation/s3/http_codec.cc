@@ -14,8 +14,6 @@
 namespace kaskade::simulation::s3 {
 namespace {
 
-constexpr std::string_view kTagHeader = "x-amz-meta-tag";
-
 struct UnsignedRequest {
   std::string method;
   std::string path;

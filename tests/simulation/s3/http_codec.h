@@ -9,6 +9,8 @@
 
 namespace kaskade::simulation::s3 {
 
+inline constexpr std::string_view kTagHeader = "x-amz-meta-tag";
+
 struct EncodedRequest {
   gateway::HttpRequest http;
   std::string body;

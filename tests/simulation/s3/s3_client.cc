@@ -10,11 +10,22 @@
 
 namespace kaskade::simulation::s3 {
 
+void S3Client::EndUpgrade() {
+  if (!std::exchange(has_upgrade_ended_, true)) gateways_.CrashAll(/*is_released=*/true);
+}
+
+GatewayProcess& S3Client::DrawGateway(const Request& request) {
+  const Scenario& scenario = environment_.scenario;
+  if (history.operations.size() > scenario.released_request_count + scenario.overlap_request_count) EndUpgrade();
+  return gateways_.DrawGateway(!HasUpgradeEnded() && IsSentToReleasedGateways(request) &&
+                               (!HasUpgradeStarted() || environment_.random.DrawFlag(0.5)));
+}
+
 Task<Response> S3Client::SendOperation(std::deque<Operation>& operations, Request request) {
   Operation& operation = operations.emplace_back(Operation{operations.size(), std::move(request)});
   operation.interval.start = ++last_position_;
   operation.start_time = environment_.GetTime();
-  GatewayProcess& process = gateways_.DrawGateway();
+  GatewayProcess& process = DrawGateway(operation.request);
   KASKADE_TRACE(environment_, "#{} to g{}: {}", operation.index, process.id, Describe(operation.request));
   gateway::Suspension arrival([&process](std::coroutine_handle<> coroutine) { process.Post(coroutine); });
   co_await arrival;
@@ -32,11 +43,18 @@ Task<Response> S3Client::SendOperation(std::deque<Operation>& operations, Reques
     });
   }
   const uint64_t failed_read_count = process.GetFailedReadCount();
-  Task<gateway::HttpResponse> handler = process.GetService().HandleRequest(encoded.http, body);
-  handler.SetScope(scope.get());
-  gateway::HttpResponse http = co_await handler;
   Response& response = operation.response;
-  response = DecodeResponse(operation.request, http);
+  gateway::HttpResponse http;
+  if (process.is_released) {
+    Task<Response> handler = process.RunReleasedRequest(operation.request);
+    handler.SetScope(scope.get());
+    response = co_await handler;
+  } else {
+    Task<gateway::HttpResponse> handler = process.GetService().HandleRequest(encoded.http, body);
+    handler.SetScope(scope.get());
+    http = co_await handler;
+    response = DecodeResponse(operation.request, http);
+  }
   if (process.HasCrashed()) response = Response{"ConnectionLost"};
   operation.interval.end = ++last_position_;
   operation.end_time = environment_.GetTime();

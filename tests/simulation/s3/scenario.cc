@@ -65,6 +65,14 @@ void FocusOnRaces(Scenario& scenario, std::initializer_list<Action> actions) {
   scenario.crash_probability /= 4;
 }
 
+void DrawUpgrade(KeyedRandom& random, Scenario& scenario) {
+  using enum Action;
+  scenario.released_request_count = random.DrawInteger(5, scenario.request_count * 3 / 4);
+  scenario.overlap_request_count = random.DrawOneOf({0, 0, 5, 20});
+  scenario.ends_full = false;  // The conversion needs free space.
+  if (random.DrawFlag(0.7)) AddActions(scenario, 2, {kCreateUpload, kUploadPart, kUploadPart, kCompleteUpload});
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint32_t seed) {
@@ -80,6 +88,7 @@ Scenario DrawScenario(uint32_t seed) {
   DrawWorkload(random.Fork("workload"), scenario);
   DrawFaults(random.Fork("faults"), scenario);
   scenario.cancel_probability = random.Fork("cancellation").DrawOneOf({0.0, 0.0, 0.0, 0.05, 0.3});
+  scenario.range_count = random.Fork("ranges").DrawInteger(1, 3);
   using enum Action;
   if (KeyedRandom fork = random.Fork("focus"); fork.DrawFlag(0.1)) {
     scenario.gateway_count = 5;  // More of them have a stale cache.
@@ -91,16 +100,18 @@ Scenario DrawScenario(uint32_t seed) {
     FocusOnRaces(scenario, {kCreateUpload, kCompleteUpload, kUploadPart, kListParts, kListParts, kPutObject, kPutObject,
                             kGetObject});
   }
+  if (KeyedRandom fork = random.Fork("upgrade"); fork.DrawFlag(0.3)) DrawUpgrade(fork, scenario);
   return scenario;
 }
 
 std::string Describe(const Scenario& scenario) {
   return fmt::format(
       "{} gateways, {} groups, {} clients, {} objects, sweep interval {} s, upload lifetime {} s, grace period {} s, "
-      "page size {}, clock error {} s",
+      "page size {}, clock error {} s, {} requests before the upgrade and {} during it",
       scenario.gateway_count, scenario.group_count, scenario.client_count, scenario.objects.size(),
       scenario.sweep.interval.count(), scenario.sweep.upload_lifetime.count(),
-      scenario.sweep.reader_grace_period.count(), scenario.max_page_size, ToSeconds(scenario.max_clock_error));
+      scenario.sweep.reader_grace_period.count(), scenario.max_page_size, ToSeconds(scenario.max_clock_error),
+      scenario.released_request_count, scenario.overlap_request_count);
 }
 
 }  // namespace kaskade::simulation::s3

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "gateway/multipart/sweeper.h"
+#include "gateway/buckets/bucket_sweeper.h"
 #include "simulation/s3/request.h"
 
 namespace kaskade::simulation::s3 {
@@ -28,6 +28,12 @@ struct Scenario {
   uint32_t group_count = 0;
   gateway::SweepOptions sweep;
   uint32_t max_page_size = 0;  // Of a native listing.
+  uint32_t range_count = 0;    // Of the delayed cursors.
+
+  // Gateways of release 0.2.0 get the first requests that write uploads, and then half of them for the overlap. The new
+  // ones start their background jobs with the overlap.
+  uint32_t released_request_count = 0;
+  uint32_t overlap_request_count = 0;
 
   uint32_t client_count = 0;
   uint32_t request_count = 0;     // Before the loss of a group, and again after it.

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "simulation/s3/part_checks.h"
 #include "simulation/s3/s3_model.h"
 #include "simulation/s3/upload_checks.h"
 #include "simulation/s3/workload.h"
@@ -18,10 +19,12 @@ constexpr Duration kLongTime = 30 * 24h;
 // Each gateway sweeps this often, kLongTime apart, before garbage counts as leaked.
 constexpr int kSweepRoundCount = 8;
 
-// Returns true for the sweeper's position, the index of bucket names and the tombstones of buckets.
+// Returns true for the positions of the background jobs, the markers of converted uploads, the index of bucket names
+// and the tombstones of buckets.
 bool IsPermanentKey(std::string_view key) {
-  return key == gateway::kSweepKey || key.starts_with(gateway::kBucketIndexPrefix) ||
-         key.starts_with(gateway::kBucketTombstonePrefix);
+  return key == gateway::kSweepKey || key == gateway::legacy::kConversionKey ||
+         key.starts_with(gateway::kRangeStatePrefix) || key.starts_with(gateway::kConversionMarkerPrefix) ||
+         key.starts_with(gateway::kBucketIndexPrefix) || key.starts_with(gateway::kBucketTombstonePrefix);
 }
 
 bool HasAllRecordsOfABucket(const std::map<std::string, Object>& objects) {
@@ -58,12 +61,16 @@ class Simulation {
         cluster_(environment),
         gateways_(environment, cluster_),
         client_(environment, gateways_),
-        workload_(environment, client_) {}
+        workload_(environment, client_) {
+    cluster_.observer = &part_checks_;
+  }
 
   Task<> Run() {
     KASKADE_TRACE(environment_, "SCENARIO {}", Describe(scenario_));
     co_await SendToBuckets(Action::kCreateBucket);
-    if (scenario_.is_exhausted) co_await gateways_.DrawGateway().RunSweep();  // The first pass creates a record.
+    if (scenario_.is_exhausted && client_.HasUpgradeEnded()) {
+      co_await gateways_.DrawGateway().RunSweep();  // The first pass creates a record.
+    }
     co_await RunPhase();
     Task<> check = scenario_.loses_group_under_load ? SendToObjects(Action::kGetObject) : CheckStoredBytes();
     co_await check;
@@ -99,11 +106,13 @@ class Simulation {
     if (scenario_.loses_group_under_load) environment_.Spawn(LoseGroupUnderLoad());
     co_await workload_.Run(scenario_.request_count);
     environment_.are_faults_active = is_workload_running_ = false;
+    client_.EndUpgrade();
     cluster_.full_end = TimePoint();
     fault_time_ += environment_.GetTime() - start_time;
     KASKADE_TRACE(environment_, "FAULTS END");
     while (!cluster_.IsSettled()) co_await environment_.Sleep(1s);
     if (!environment_.failure.empty()) throw Failure("{}", environment_.failure);
+    if (scenario_.released_request_count != 0) co_await RepeatConversionIfEarly();
     if (scenario_.ends_full) {
       KASKADE_TRACE(environment_, "FAULT the cluster is full");
       cluster_.full_end = kNever;
@@ -113,13 +122,27 @@ class Simulation {
     co_await SweepRepeatedly();
   }
 
+  // The conversion assumes that old gateways have stopped by its first pass. Here they may go on for longer, which must
+  // be safe, but leaves their later garbage to an operator who starts the conversion again.
+  Task<> RepeatConversionIfEarly() {
+    co_await environment_.Sleep(scenario_.max_delay);
+    const std::string key(gateway::legacy::kConversionKey);
+    gateways_.CrashAll(/*is_released=*/false);
+    while (!cluster_.IsSettled()) co_await environment_.Sleep(1s);
+    if (part_checks_.HasLegacyWriteAfterConversion()) cluster_.groups[cluster_.Locate(key).group].objects.erase(key);
+  }
+
   bool IsWorkloadRunning() const { return is_workload_running_ && environment_.failure.empty(); }
 
   Task<> RunSweeps(size_t index) {
     while (true) {
       co_await environment_.Sleep(environment_.random.AddJitter(scenario_.sweep.interval));
       if (!IsWorkloadRunning()) co_return;
-      co_await gateways_.GetGateway(index).RunSweep();
+      const bool is_released = !client_.HasUpgradeEnded() && environment_.random.DrawFlag(0.5);
+      if (!is_released && client_.HasUpgradeStarted()) {
+        part_checks_.RecordConversionPass(environment_.GetTime() + scenario_.sweep.reader_grace_period);
+      }
+      if (is_released || client_.HasUpgradeStarted()) co_await gateways_.GetGateway(index, is_released).RunSweep();
     }
   }
 
@@ -149,9 +172,27 @@ class Simulation {
     for (const auto& [key, object] : objects) {
       if (IsInDeletedBucket(key)) garbage_keys.insert(key);
     }
-    std::map<std::string, Object> lost = cluster_.LoseGroup(group);
+    std::map<std::string, Object> lost = EmptyGroup(group);
     for (const std::string& key : garbage_keys) lost.erase(key);
+    for (const std::string& key : ListLegacyUploadsOfGroup(group)) lost.try_emplace(key);
     client_.RecordLoss(std::move(lost));
+  }
+
+  // Returns the keys of the unfinished uploads of release 0.2.0 whose objects are in `group`. The loss of that group
+  // ends those that are being converted, as it ends the uploads of this release.
+  std::vector<std::string> ListLegacyUploadsOfGroup(size_t group) const {
+    namespace legacy = gateway::legacy;
+    std::vector<std::string> keys;
+    for (const ClusterModel::Group& record_group : cluster_.groups) {
+      for (const auto& [key, object] : record_group.objects) {
+        if (key != legacy::GetUploadKey(key.starts_with(legacy::kUploadPrefix) ? legacy::ExtractUploadId(key) : ""))
+          continue;
+        const char* name = gateway::HasRecord(object.info) ? gateway::kRecordName : legacy::kFrozenRecordName;
+        const auto record = gateway::DecodeRecord<legacy::UploadRecord>(object.info, name);
+        if (record.IsActive() && cluster_.Locate(record.GetObjectKey()).group == group) keys.push_back(key);
+      }
+    }
+    return keys;
   }
 
   // The write of a creation that found no bucket applies once the record of another creation is lost.
@@ -177,12 +218,13 @@ class Simulation {
   // Returns true if the fault lasts for `duration`.
   bool InjectFault(FaultKind kind, Duration duration) {
     const size_t group = environment_.random.DrawIndex(cluster_.groups.size());
+    const bool is_released = !client_.HasUpgradeEnded() && environment_.random.DrawFlag(0.5);
     switch (kind) {
       case FaultKind::kCrash:
-        gateways_.DrawGateway().Crash();
+        gateways_.DrawGateway(is_released).Crash();
         return false;
       case FaultKind::kPause:
-        gateways_.DrawGateway().Pause(duration);
+        gateways_.DrawGateway(is_released).Pause(duration);
         return true;
       case FaultKind::kStepGatewayClock:
         gateways_.DrawGateway().StepClock();
@@ -250,15 +292,6 @@ class Simulation {
   // Aborts `upload`, or lets it expire.
   Task<> EndUploadWhileFull(uint32_t upload) {
     const Request abort = workload_.MakeUploadRequest(Action::kAbortUpload, upload);
-    const auto is_interrupted_completion = [&](const Operation& operation) {
-      return operation.request.action == Action::kCompleteUpload && operation.request.upload == upload &&
-             operation.response.IsOutcomeUnknown();
-    };
-    // Such a completion ends only when the object that it replaces changes, and exhausted disks admit only a delete.
-    if (scenario_.is_exhausted && std::ranges::any_of(client_.history.operations, is_interrupted_completion)) {
-      const Request deletion{Action::kDeleteObject, abort.object};
-      co_await RequireAnswer(deletion);
-    }
     if (environment_.random.DrawFlag(0.5)) co_await RequireAnswer(abort);
   }
 
@@ -282,7 +315,7 @@ class Simulation {
     uint64_t stored_size = 0;
     std::string keys;
     for (const auto& [key, size] : cluster_.ListDataKeys()) {
-      if (IsInBucketWithLostTombstone(key)) continue;
+      if (MayStayForEver(key) || part_checks_.MayLeak(key)) continue;
       stored_size += size;
       keys += fmt::format(" {:?}", key);
     }
@@ -294,8 +327,7 @@ class Simulation {
   // The loss of a group may cost only the objects whose record or bytes it held. Returns false if it
   // held every record of a bucket. Requires: no garbage.
   Task<bool> LoseGroup() {
-    const std::map<std::string, Object> lost =
-        cluster_.LoseGroup(environment_.random.DrawIndex(cluster_.groups.size()));
+    const std::map<std::string, Object> lost = EmptyGroup(environment_.random.DrawIndex(cluster_.groups.size()));
     const std::map<std::string, size_t> surviving_keys = cluster_.ListDataKeys();
     for (const auto& [key, object] : lost) client_.history.lost_keys.insert(key);
     const bool loses_bucket = HasAllRecordsOfABucket(lost);
@@ -337,6 +369,22 @@ class Simulation {
            client_.history.lost_keys.contains(gateway::ParseObjectKey(key).first.GetTombstoneKey());
   }
 
+  // The keys of an earlier release's parts do not name their bucket, so only their upload's records lead to them.
+  bool MayStayForEver(const std::string& key) const {
+    if (!key.starts_with(gateway::legacy::kUploadPrefix)) return IsInBucketWithLostTombstone(key);
+    const std::string data_id = gateway::legacy::ExtractDataId(key);
+    return !data_id.empty() && lost_data_ids_.contains(data_id);
+  }
+
+  std::map<std::string, Object> EmptyGroup(size_t group) {
+    std::map<std::string, Object> lost = cluster_.LoseGroup(group);
+    for (const auto& [key, object] : lost) {
+      if (key.starts_with(gateway::kPartRecordPrefix))
+        lost_data_ids_.insert(gateway::FindPartRecord(object.info).value().data_id);
+    }
+    return lost;
+  }
+
   Task<> DeleteEverything() {
     co_await SendToObjects(Action::kDeleteObject);
     // The parts of an object whose record was lost may stay until their bucket is deleted.
@@ -353,8 +401,7 @@ class Simulation {
     }
     for (const ClusterModel::Group& group : cluster_.groups) {
       for (const auto& [key, object] : group.objects) {
-        if (!IsPermanentKey(key) && !IsInBucketWithLostTombstone(key))
-          throw Failure("leaked key {:.6}: {:?}", key, key);
+        if (!IsPermanentKey(key) && !MayStayForEver(key)) throw Failure("leaked key {:.6}: {:?}", key, key);
       }
     }
   }
@@ -362,10 +409,12 @@ class Simulation {
   Environment& environment_;
   const Scenario& scenario_;
   ClusterModel cluster_;
+  PartChecks part_checks_{environment_, cluster_};
   GatewayPool gateways_;
   S3Client client_;
   Workload workload_;
   std::array<std::string, kMaxObjectCount> live_data_;
+  std::set<std::string> lost_data_ids_;  // Of the lost records of parts and attempts.
   bool is_workload_running_ = false;
   Duration fault_time_{};
 };

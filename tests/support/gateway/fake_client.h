@@ -11,6 +11,7 @@
 #include "gateway/http/http.h"
 #include "gateway/runtime/task.h"
 #include "kaskade/client.h"
+#include "support/gateway/batch_model.h"
 #include "support/gateway/feed_model.h"
 #include "wire/common_prefix.h"
 
@@ -67,7 +68,7 @@ class FakeClient final : public Client, public Executor, public FeedSource {
   // Makes the key's group lose it, as after an operator has declared the group lost.
   void LoseKey(const std::string& key) {
     objects.erase(key);
-    lineages_[key] = ++term_;
+    lineages_[GetKeyHash(key)] = ++term_;
   }
 
   std::string GenerateRandomHex(size_t byte_count) override {
@@ -79,18 +80,14 @@ class FakeClient final : public Client, public Executor, public FeedSource {
   void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) override {
     Write(key, done, [=, this]() -> Result<Version> {
       if (is_full && !IsAdmittedWhenFull(key, data, options)) return Status(StatusCode::kNoSpace, key);
-      if (!Holds(key, options.condition)) return Status(StatusCode::kConditionFailed, key);
-      const Version version{term_, ++last_index_};
-      objects[key] = {{key, version, data.size(), 0, ReadClock().unix_us, options.metadata}, data};
-      return version;
+      return ApplyNativeWrite(objects, {key, data, options}, {term_, ++last_index_}, ReadClock().unix_us);
     });
   }
 
-  void Delete(std::string key, Condition condition, Batch /*batch*/, Callback<Result<Version>> done) override {
-    Write(key, done, [=, this]() -> Result<Version> {
-      if (!Holds(key, condition)) return Status(StatusCode::kConditionFailed, key);
-      if (objects.erase(key) == 0) return Status(StatusCode::kNotFound, key);
-      return Version{term_, ++last_index_};
+  void Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) override {
+    Write(key, done, [=, this] {
+      return ApplyNativeWrite(objects, {key, std::nullopt, {{}, condition, batch}}, {term_, ++last_index_},
+                              ReadClock().unix_us);
     });
   }
 
@@ -99,7 +96,7 @@ class FakeClient final : public Client, public Executor, public FeedSource {
     if (is_unavailable(key)) return FailAfterTimeout([=] { done(Status(StatusCode::kUnavailable, key)); });
     AddStep([=, this] {
       if (DrawFailure()) return done(Status(StatusCode::kUnavailable, key));
-      const auto found = objects.find(key);
+      const auto found = objects.find(GetStoredKey(key));
       if (found == objects.end()) return done(Status(StatusCode::kNotFound, key));
       const Bytes& data = found->second.data;
       const size_t offset = std::min(range.offset, data.size());
@@ -115,15 +112,16 @@ class FakeClient final : public Client, public Executor, public FeedSource {
 
   void ListDelimited(ListOptions options, std::string delimiter, Callback<Result<ListPage>> done) override {
     KASKADE_CHECK(options.limit > 0 && options.limit <= 10'000 && options.start_after.size() <= kMaxKeySize);
-    ++list_count;
-    if (is_unavailable("")) return FailAfterTimeout([=] { done(Status(StatusCode::kUnavailable, "listing")); });
+    list_count += static_cast<uint64_t>(!options.hash);
+    if (!options.hash && is_unavailable(""))
+      return FailAfterTimeout([=] { done(Status(StatusCode::kUnavailable, "listing")); });
     AddStep([=, this] {
       if (DrawFailure()) return done(Status(StatusCode::kUnavailable, options.prefix));
       ListPage page;
       const CommonPrefixRule rule{options.prefix, delimiter};
       for (auto item = objects.upper_bound(rule.MakeLastKeyOfEntry(options.start_after)); item != objects.end();
            item = objects.upper_bound(rule.MakeLastKeyOfEntry(item->first))) {
-        if (!item->first.starts_with(options.prefix)) continue;
+        if (!IsListed(item->first, options)) continue;
         page.truncated = page.objects.size() == std::min(options.limit, max_page_size);
         if (page.truncated) break;
         page.objects.push_back(item->second.info);
@@ -133,7 +131,7 @@ class FakeClient final : public Client, public Executor, public FeedSource {
   }
 
   void Locate(std::string key, Callback<Result<KeyLocation>> done) override {
-    AddStep([=, this] { done(KeyLocation{0, lineages_[key]}); });
+    AddStep([=, this] { done(KeyLocation{0, lineages_[GetKeyHash(key)], UINT64_MAX, true}); });
   }
 
   // One group has all keys.
@@ -162,7 +160,7 @@ class FakeClient final : public Client, public Executor, public FeedSource {
     steps_.emplace(std::max(time_, ToMicroseconds(time.time_since_epoch()) / kStepTimeUs) + 1, std::move(task));
   }
 
-  std::map<std::string, Object> objects;
+  NativeObjects objects;
   // The fraction of requests that fail. A failed write is reported as unknown, and may be applied much later.
   double failure_rate = 0;
   bool applies_failed_writes = true;
@@ -174,7 +172,7 @@ class FakeClient final : public Client, public Executor, public FeedSource {
   // If set, the only puts that succeed are those that exhausted disks always admit.
   bool is_full = false;
   std::map<std::string, uint64_t> read_counts;
-  uint64_t list_count = 0;
+  uint64_t list_count = 0;  // Of the listings of all groups.
   std::function<void()> after_write = [] {};
 
  private:
@@ -219,7 +217,7 @@ class FakeClient final : public Client, public Executor, public FeedSource {
   bool IsAdmittedWhenFull(const std::string& key, const Bytes& data, const PutOptions& options) const {
     if (options.condition.kind == Condition::Kind::kNone || !options.metadata.contains(kReclaimMetadataName))
       return false;
-    if (!Holds(key, options.condition)) return true;
+    if (!IsConditionTrue(options.condition, FindObject(objects, key))) return true;
     const auto count_bytes = [](const Metadata& metadata) {
       size_t size = 0;
       for (const auto& [name, value] : metadata)
@@ -245,17 +243,10 @@ class FakeClient final : public Client, public Executor, public FeedSource {
     AddStep(run, fails);
   }
 
-  bool Holds(const std::string& key, const Condition& condition) const {
-    const auto found = objects.find(key);
-    if (condition.kind == Condition::Kind::kNone) return true;
-    if (condition.kind == Condition::Kind::kAbsent) return found == objects.end();
-    return found != objects.end() && found->second.info.version == condition.version;
-  }
-
   static constexpr uint64_t kStepTimeUs = 50;
 
   std::mt19937_64 random_;
-  std::map<std::string, uint64_t> lineages_;
+  std::map<uint64_t, uint64_t> lineages_;  // By the hash of a key.
   uint64_t term_ = 1;
   std::multimap<uint64_t, std::function<void()>> steps_;
   uint64_t time_ = 0;

@@ -7,7 +7,12 @@
 
 #include <deque>
 
-#include "gateway/multipart/sweeper.h"
+#include "gateway/buckets/bucket_sweeper.h"
+#include "gateway/legacy/conversion_pass.h"
+#include "gateway/legacy/legacy_layout.h"
+#include "gateway/lifecycle/delayed_cursors.h"
+#include "gateway/multipart/garbage_collector.h"
+#include "gateway/multipart/multipart.h"
 #include "support/gateway/fake_client.h"
 
 namespace kaskade::gateway {
@@ -17,10 +22,29 @@ inline constexpr std::string_view kOk = "OK";
 
 inline ObjectName GetName() { return {"bucket", "clip"}; }
 
+// The background jobs of one gateway.
+struct TestJobs {
+  static constexpr Duration kCursorInterval = 10s;
+
+  TestJobs(Storage& storage, FeedSource& feed, const SweepOptions& options)
+      : rules{MakeUploadRules(storage, options.reader_grace_period, options.upload_lifetime)},
+        sweeper(storage, options),
+        conversion(storage, options.reader_grace_period),
+        cursors(storage, feed, {.interval = kCursorInterval, .range_count = 1}, [this] { return LoadRules(); }) {}
+
+  Task<DelayedRules> LoadRules() const { co_return rules; }
+
+  DelayedRules rules;
+  BucketSweeper sweeper;
+  legacy::ConversionPass conversion;
+  DelayedCursors cursors;
+};
+
 // The state of one gateway. Each request yields its result, "OK", or the name of its error.
 class TestGateway {
  public:
-  explicit TestGateway(FakeClient& client) : storage(client, client), buckets(storage), uploads(storage, buckets, 1) {}
+  explicit TestGateway(FakeClient& client)
+      : storage(client, client), buckets(storage), uploads(storage, buckets, 1), feed_(client) {}
 
   Task<std::string> Put(std::string data, WriteCondition condition = WriteCondition()) {
     StringSource bytes(data);
@@ -53,7 +77,7 @@ class TestGateway {
   }
 
   Task<> WritePart(std::string upload_id, uint32_t number, std::string data) {
-    const StoredUpload upload = co_await uploads.GetActive(name_, upload_id);
+    const OpenUpload upload = co_await uploads.GetOpen(name_, upload_id);
     StringSource bytes(data);
     const ContentSource source{bytes, data.size()};
     co_await uploads.WritePart(upload, number, source);
@@ -68,18 +92,31 @@ class TestGateway {
     co_return upload_id;
   }
 
+  static CompletionRequest MakeCompletion(WriteCondition condition = WriteCondition()) {
+    return {{{1, EncodeHex(ComputeDigest(Algorithm::kMd5, "first,"))},
+             {2, EncodeHex(ComputeDigest(Algorithm::kMd5, "second"))}},
+            std::move(condition)};
+  }
+
   Task<std::string> Complete(std::string upload_id, WriteCondition condition = WriteCondition()) {
-    const CompletionRequest request{{{1, EncodeHex(ComputeDigest(Algorithm::kMd5, "first,"))},
-                                     {2, EncodeHex(ComputeDigest(Algorithm::kMd5, "second"))}},
-                                    condition};
+    const CompletionRequest request = MakeCompletion(std::move(condition));
     co_return co_await GetOutcome(uploads.Complete(name_, upload_id, request));
   }
 
   Task<std::string> Abort(std::string upload_id) { return GetOutcome(uploads.Abort(name_, std::move(upload_id))); }
 
   Task<> Sweep(int pass_count, std::chrono::seconds upload_lifetime = 0s, std::chrono::seconds grace_period = 0s) {
-    Sweeper& sweeper = sweepers_.emplace_back(storage, SweepOptions{0s, upload_lifetime, grace_period});
-    for (int pass = 0; pass < pass_count; ++pass) co_await sweeper.RunPassIfDue();
+    TestJobs& jobs = jobs_.emplace_back(storage, feed_, SweepOptions{0s, upload_lifetime, grace_period});
+    for (int pass = 0; pass < pass_count; ++pass) {
+      co_await GetOutcome(jobs.sweeper.RunPassIfDue());
+      co_await GetOutcome(jobs.conversion.RunIfDue());
+      // A gateway takes its first turn once it has seen the state unchanged for the interval.
+      co_await jobs.cursors.RunPassIfDue();
+      for (bool has_backlog = true; has_backlog;) {
+        co_await storage.SleepUntil(storage.GetExecutor().ReadClock().now + TestJobs::kCursorInterval);
+        has_backlog = co_await jobs.cursors.RunPassIfDue();
+      }
+    }
   }
 
   template <typename T>
@@ -98,7 +135,8 @@ class TestGateway {
 
  private:
   const ObjectName name_ = GetName();
-  std::deque<Sweeper> sweepers_;
+  FeedSource& feed_;
+  std::deque<TestJobs> jobs_;
 };
 
 // Three gateways on a cluster with one empty bucket.
@@ -121,10 +159,12 @@ struct TestCluster {
     return keys;
   }
 
-  // Returns the keys of objects and uploads.
+  // Returns the keys of objects and uploads, without the results of completions.
   std::vector<std::string> GetDataKeys() const {
     std::vector<std::string> keys;
-    for (const std::string_view prefix : {kUploadPrefix, kObjectPrefix, kUploadIndexPrefix}) {
+    for (const std::string_view prefix :
+         {legacy::kUploadPrefix, kPartDataPrefix, kObjectPrefix, legacy::kUploadIndexPrefix, kPartRecordPrefix,
+          kGarbagePrefix, kOpenUploadPrefix}) {
       std::ranges::copy(GetKeys(prefix), std::back_inserter(keys));
     }
     return keys;
@@ -149,7 +189,7 @@ struct TestCluster {
       const auto record = DecodeRecord<ObjectRecord>(object.info);
       if (record.part_count == 0) continue;
       for (const PartRecord& part : DecodeManifest(object.data)) {
-        EXPECT_TRUE(client.objects.contains(GetPartDataKey(record.upload_id, part.data_id)));
+        EXPECT_TRUE(client.objects.contains(GetPartDataKey(ParseObjectKey(key).first, record.upload_id, part.data_id)));
       }
     }
   }

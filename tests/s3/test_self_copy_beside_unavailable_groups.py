@@ -1,6 +1,5 @@
-"""A copy of an object onto itself while the group of its key's intent record is unavailable."""
+"""A copy of an object onto itself while other groups are unavailable."""
 
-import hashlib
 import time
 
 from cluster.known_issues import assert_promise
@@ -31,13 +30,10 @@ def test_self_copy_needs_only_the_group_of_its_object(start_cluster):
     def is_available(key):
         return not {0, 1} <= set(cluster.run_json("locate", key)["voters"])
 
-    targets = {}  # By whether the group of the intent record stays available.
-    for key in filter(is_available, cluster.run("ls", ".s3/o/").stdout.decode().split()):
-        targets[is_available(f".s3/m/{hashlib.md5(key.encode()).hexdigest()}/i")] = f"/clips/{key.split('/')[-1]}"
+    keys = list(filter(is_available, cluster.run("ls", ".s3/o/").stdout.decode().split()))
     cluster.run("maintenance", "on")
     for node in (0, 1):
         cluster.apply_fault("kill", f"node:{node}")
         cluster.wait_for_node(node, up=False)
-    assert copy_beside_puts(endpoint, targets[True]) == 200  # The control.
-    status = copy_beside_puts(endpoint, targets[False])
-    assert_promise(status == 200, f"the copy has status {status}")
+    statuses = [copy_beside_puts(endpoint, f"/clips/{key.split('/')[-1]}") for key in keys]
+    assert_promise(set(statuses) == {200}, statuses)

@@ -1,0 +1,96 @@
+#include "gateway/multipart/garbage_collector.h"
+
+#include <set>
+
+#include "base/instrumentation.h"
+#include "gateway/multipart/upload_records.h"
+
+namespace kaskade::gateway {
+namespace {
+
+constexpr size_t kDeletesPerBatch = 1 + kMaxSideRecordCount;
+
+Batch MakeDeletes(std::span<const ObjectInfo> records) {
+  Batch batch;
+  for (const ObjectInfo& record : records) batch.side_records.push_back({record.key, /*is_delete=*/true});
+  return batch;
+}
+
+Task<> DeleteData(Storage& storage, const UploadKeys& keys, std::span<const ObjectInfo> records) {
+  const auto delete_data = [&](size_t index) -> Task<> {
+    const std::optional<PartRecord> part = FindPartRecord(records[index]);
+    if (part) co_await storage.Delete(keys.GetDataKey(part->data_id));
+  };
+  co_await RunConcurrently(storage.GetExecutor(), records.size(), delete_data);
+}
+
+Task<> DeleteRecords(Storage& storage, std::span<const ObjectInfo> records) {
+  const auto delete_batch = [&](size_t index) -> Task<> {
+    std::span<const ObjectInfo> rest = records.subspan(index * kDeletesPerBatch);
+    // A batch writes nothing if another gateway has deleted its first key.
+    for (rest = rest.first(std::min(rest.size(), kDeletesPerBatch)); !rest.empty(); rest = rest.subspan(1)) {
+      const WriteResult result = co_await storage.DeleteBatch(rest.front().key, MakeDeletes(rest.subspan(1)));
+      if (result.version) break;
+    }
+  };
+  const size_t batch_count = (records.size() + kDeletesPerBatch - 1) / kDeletesPerBatch;
+  co_await RunConcurrently(storage.GetExecutor(), batch_count, delete_batch);
+}
+
+// Removes the records of the parts that the object consists of. A converter may have named one as an attempt too.
+void RemoveUsedParts(const UsedPartsRecord& used_parts, std::vector<ObjectInfo>& records) {
+  std::set<std::string> used_data_ids;
+  for (const ObjectInfo& record : records) {
+    const std::optional<PartRecord> part = FindPartRecord(record);
+    if (part && used_parts.Contains(part->number)) used_data_ids.insert(part->data_id);
+  }
+  std::erase_if(records, [&](const ObjectInfo& record) {
+    const std::optional<PartRecord> part = FindPartRecord(record);
+    return part && used_data_ids.contains(part->data_id);
+  });
+}
+
+}  // namespace
+
+std::vector<DelayedRule> MakeUploadRules(Storage& storage, Duration reader_grace_period, Duration upload_lifetime) {
+  if (KASKADE_PLANTED_BUG("s3_garbage_has_no_grace_period")) reader_grace_period = Duration::zero();
+  const auto collect = [&storage](ObjectInfo info) { return CollectGarbage(storage, std::move(info)); };
+  const auto expire = [&storage](ObjectInfo info) { return ExpireUpload(storage, std::move(info)); };
+  return {{"garbage", reader_grace_period, {std::string(kGarbagePrefix)}, collect, kUploadActionCost},
+          {"open uploads", upload_lifetime, {std::string(kOpenUploadPrefix)}, expire, kUploadActionCost}};
+}
+
+Task<> CollectGarbage(Storage& storage, ObjectInfo garbage) {
+  const UploadKeys keys = UploadKeys::Parse(garbage.key);
+  std::vector<ObjectInfo> records = co_await storage.ListAll(keys.GetRecordPrefix(), keys.hash);
+  if (garbage.key != keys.GetGarbageKey() && !KASKADE_PLANTED_BUG("s3_used_parts_are_collected")) {
+    const auto used_parts = FindRecord<UsedPartsRecord>(garbage, kRecordName);
+    used_parts ? RemoveUsedParts(*used_parts, records) : records.clear();
+  }
+  if (KASKADE_PLANTED_BUG("s3_records_deleted_before_data")) co_await DeleteRecords(storage, records);
+  co_await DeleteData(storage, keys, records);
+  const size_t last_count = std::min(records.size(), kMaxSideRecordCount);
+  co_await DeleteRecords(storage, std::span(records).subspan(last_count));
+  Batch batch = MakeDeletes(std::span(records).first(last_count));
+  batch.conditions.push_back(RequireKeyVersion(garbage.key, garbage.version));
+  co_await storage.DeleteBatch(garbage.key, std::move(batch));
+}
+
+Task<> ExpireUpload(Storage& storage, ObjectInfo open_upload) {
+  const bool discarded = co_await DiscardUpload(storage, open_upload.key, open_upload.version);
+  if (discarded) co_await DeleteDiscardedParts(storage, UploadKeys::Parse(open_upload.key));
+}
+
+Task<> DeleteDiscardedParts(Storage& storage, UploadKeys keys) {
+  const std::string prefix =
+      KASKADE_PLANTED_BUG("s3_abort_deletes_attempts") ? keys.GetRecordPrefix() : keys.GetPartPrefix();
+  const std::vector<ObjectInfo> parts = co_await storage.ListAll(prefix, keys.hash);
+  co_await DeleteParts(storage, keys, parts);
+}
+
+Task<> DeleteParts(Storage& storage, const UploadKeys& keys, std::span<const ObjectInfo> records) {
+  co_await DeleteData(storage, keys, records);
+  co_await DeleteRecords(storage, records);
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,171 @@
+#include "gateway/multipart/garbage_collector.h"
+
+#include <gmock/gmock.h>
+
+#include "support/gateway/test_cluster.h"
+
+namespace kaskade::gateway {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class GarbageCollectorTest : public testing::Test {
+ protected:
+  std::string PrepareUpload() { return client_.Run(cluster_.first.PrepareUpload()); }
+
+  std::string CompleteUpload() {
+    std::string upload_id = PrepareUpload();
+    EXPECT_EQ(client_.Run(cluster_.first.Complete(upload_id)), kOk);
+    return upload_id;
+  }
+
+  std::vector<std::string> GetParts() const { return cluster_.GetKeys(kPartDataPrefix); }
+
+  TestCluster cluster_;
+  FakeClient& client_ = cluster_.client;
+};
+
+TEST_F(GarbageCollectorTest, KeepsThePartsOfAReplacedObjectForTheGracePeriod) {
+  CompleteUpload();
+  const auto reader = client_.Run(ObjectReader::Open(cluster_.first.storage, cluster_.first.buckets, GetName(), {}));
+  ASSERT_TRUE(client_.Run(reader->SelectRange({4, 8})));
+  client_.Run(cluster_.second.Put("new"));
+  client_.Run(cluster_.second.Sweep(3, 0s, 1h));
+  EXPECT_EQ(client_.Run(reader->Read()), "t,");
+  EXPECT_EQ(client_.Run(reader->Read()), "sec");
+  client_.Run(cluster_.second.Sweep(1));
+  EXPECT_EQ(cluster_.GetDataKeys(), cluster_.GetKeys(kObjectPrefix));
+  EXPECT_EQ(client_.Run(cluster_.first.Get()), "new");
+}
+
+TEST_F(GarbageCollectorTest, CollectsReplacedAndUnusedPartsAndThenReadsNothingOfTheObject) {
+  const std::string upload_id = PrepareUpload();
+  for (uint32_t number = 2; number < 30; ++number) client_.Run(cluster_.first.WritePart(upload_id, number, "unused"));
+  client_.Run(cluster_.first.WritePart(upload_id, 2, "second"));
+  ASSERT_EQ(client_.Run(cluster_.first.Complete(upload_id)), kOk);
+  client_.Run(cluster_.second.Sweep(1));
+  EXPECT_THAT(GetParts(), SizeIs(2));
+  EXPECT_THAT(cluster_.GetKeys(kPartRecordPrefix), SizeIs(2));
+  EXPECT_THAT(cluster_.GetKeys(kGarbagePrefix), IsEmpty());
+  client_.read_counts.clear();
+  client_.Run(cluster_.second.Sweep(2));
+  for (const std::string& key : cluster_.GetDataKeys()) EXPECT_EQ(client_.read_counts[key], 0) << key;
+  EXPECT_EQ(client_.Run(cluster_.third.Get()), "first,second");
+}
+
+TEST_F(GarbageCollectorTest, RacingCollectorsLeaveNoRecord) {
+  RunSeeds([](TestCluster& cluster, double failure_rate, uint64_t seed) {
+    if (seed % 10 != 0) return;
+    FakeClient& client = cluster.client;
+    const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+    for (uint32_t number = 3; number < 25; ++number) client.Run(cluster.first.WritePart(upload_id, number, "unused"));
+    client.Run(cluster.first.Complete(upload_id));
+    client.Run(cluster.first.Delete());
+    std::array<std::string, 2> results;
+    client.failure_rate = failure_rate / 8;
+    for (size_t index = 0; index < results.size(); ++index) {
+      const ObjectInfo garbage = client.objects.at(cluster.GetKeys(kGarbagePrefix).at(index)).info;
+      cluster.Start(TestGateway::GetOutcome(CollectGarbage(cluster.second.storage, garbage)), results.at(index));
+    }
+    client.RunSteps();
+    client.failure_rate = 0;
+    client.Run(cluster.third.Sweep(1));
+    EXPECT_THAT(cluster.GetDataKeys(), IsEmpty());
+  });
+}
+
+TEST_F(GarbageCollectorTest, RecordOfUnusedPartsThatLostItsMetadataDeletesNoPart) {
+  CompleteUpload();
+  client_.objects.at(cluster_.GetKeys(kGarbagePrefix).at(0)).info.metadata.clear();
+  client_.Run(cluster_.second.Sweep(1));
+  EXPECT_THAT(cluster_.GetKeys(kGarbagePrefix), IsEmpty());
+  EXPECT_EQ(client_.Run(cluster_.third.Get()), "first,second");
+}
+
+TEST_F(GarbageCollectorTest, AbortDeletesItsPartsAtOnceOrLeavesThemToTheCollector) {
+  for (const bool crashes : {false, true}) {
+    client_.max_page_size = 1;
+    cluster_.RunUntilCrash(cluster_.first.Abort(PrepareUpload()), [&] { return crashes; });
+    EXPECT_THAT(GetParts(), SizeIs(crashes ? 2 : 0));
+    client_.Run(cluster_.second.Sweep(1));
+    EXPECT_THAT(cluster_.GetDataKeys(), IsEmpty());
+  }
+}
+
+TEST_F(GarbageCollectorTest, KeepsTheResultOfACompletionUntilItsBucketIsDeleted) {
+  const std::string upload_id = CompleteUpload();
+  client_.Run(cluster_.first.Put("newer"));
+  client_.Run(cluster_.second.Sweep(2));
+  EXPECT_THAT(GetParts(), IsEmpty());
+  EXPECT_EQ(client_.read_counts[cluster_.GetKeys(kResultPrefix).at(0)], 0);
+  EXPECT_EQ(client_.Run(cluster_.first.Complete(upload_id)), kOk);
+  EXPECT_EQ(client_.Run(cluster_.first.Get()), "newer");
+  client_.Run(cluster_.first.Delete());
+  client_.Run(cluster_.first.buckets.Delete("bucket"));
+  client_.Run(cluster_.second.Sweep(1));
+  EXPECT_THAT(cluster_.GetKeys(kResultPrefix), IsEmpty());
+}
+
+TEST_F(GarbageCollectorTest, KeepsAnUploadUntilItsLifetimeEnds) {
+  PrepareUpload();
+  client_.Run(cluster_.second.Sweep(2, 1h));
+  EXPECT_THAT(cluster_.GetDataKeys(), SizeIs(5));
+  client_.AdvanceTime(2h);
+  client_.Run(cluster_.second.Sweep(3, 1h, 1h));
+  EXPECT_THAT(cluster_.GetDataKeys(), SizeIs(5)) << "time counts only while a gateway runs";
+  client_.Run(cluster_.second.Sweep(2));
+  EXPECT_THAT(cluster_.GetDataKeys(), IsEmpty());
+}
+
+TEST_F(GarbageCollectorTest, KeepsThePartsOfALostObjectOrUploadUntilItsBucketIsDeleted) {
+  CompleteUpload();
+  PrepareUpload();
+  for (const std::string& key : cluster_.GetDataKeys()) {
+    if (!key.starts_with(kPartDataPrefix)) client_.LoseKey(key);
+  }
+  client_.Run(cluster_.second.Sweep(3));
+  EXPECT_THAT(GetParts(), SizeIs(4));
+  client_.Run(cluster_.second.buckets.Delete("bucket"));
+  client_.Run(cluster_.second.Sweep(3, 1h, 1h));
+  EXPECT_THAT(GetParts(), SizeIs(4)) << "a reader of its object has the grace period";
+  client_.Run(cluster_.second.Sweep(1));
+  EXPECT_THAT(cluster_.GetDataKeys(), IsEmpty());
+}
+
+TEST_F(GarbageCollectorTest, ReclaimsAnObjectThatSurvivedALossAndWasDeletedLater) {
+  CompleteUpload();
+  const auto survivor = *client_.objects.find(cluster_.GetKeys(kObjectPrefix).at(0));
+  client_.LoseKey(survivor.first);
+  client_.objects.insert(survivor);
+  client_.Run(cluster_.first.Delete());
+  client_.Run(cluster_.second.Sweep(1));
+  EXPECT_THAT(cluster_.GetDataKeys(), IsEmpty());
+}
+
+TEST_F(GarbageCollectorTest, FreesTheUploadsOfADeletedBucketWhoseTombstoneFullDisksRefuse) {
+  PrepareUpload();
+  client_.Run(cluster_.second.Sweep(1, 1h));
+  client_.is_full = true;
+  client_.Run(cluster_.first.buckets.Delete("bucket"));
+  client_.Run(cluster_.second.Sweep(2, 1h, 1h));
+  EXPECT_THAT(cluster_.GetKeys(kBucketTombstonePrefix), IsEmpty());
+  EXPECT_EQ(cluster_.GetDataKeys(), cluster_.GetKeys(kGarbagePrefix));
+}
+
+TEST_F(GarbageCollectorTest, FreesEverythingOnFullDisks) {
+  CompleteUpload();
+  const std::string aborted_id = PrepareUpload();
+  PrepareUpload();
+  client_.Run(cluster_.second.Sweep(1, 1h, 1h));
+  client_.is_full = true;
+  EXPECT_EQ(client_.Run(cluster_.first.Put("x")), "InsufficientStorage");
+  EXPECT_EQ(client_.Run(cluster_.first.Complete(aborted_id)), "InsufficientStorage");
+  EXPECT_EQ(client_.Run(cluster_.first.Abort(aborted_id)), kOk);
+  client_.Run(cluster_.first.Delete());
+  client_.Run(cluster_.second.Sweep(2));
+  EXPECT_THAT(cluster_.GetDataKeys(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace kaskade::gateway
