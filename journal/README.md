@@ -123,6 +123,7 @@ bug, named after its symptom.
 - [Multipart uploads on batch entries](s3-batch-uploads.md)
 - [Form uploads and CORS](s3-browsers.md)
 - [No group gates a bucket](s3-bucket-copies.md)
+- [The bucket is off the write path](s3-bucket-fence.md)
 - [S3 buckets without locks](s3-buckets.md)
 - [Gateway: cancellation, one timeout, and slots for waiting requests](s3-cancellation.md)
 - [What the gateway accepts](s3-compatibility.md)

@@ -289,16 +289,14 @@ TEST(ConcurrencyTest, NoAnswerRevealsAnObjectOfADeletedBucket) {
   client.Run(cluster.second.buckets.Delete("bucket"));
   client.Run(cluster.second.buckets.Create("bucket", ""));
   // The delayed write of a put whose gateway has died.
-  client.Run(cluster.first.storage.Put(bucket.GetObjectKey("clip"), Bytes::Copy("late"), metadata));
-  ASSERT_TRUE(client.objects.contains(bucket.GetObjectKey("clip")));
+  const std::string native_key = bucket.GetObjectKey("clip");
+  const Batch batch{{BucketFences::RequireAtMost("bucket", GetKeyHash(native_key), bucket.known_fence.value)}};
+  EXPECT_FALSE(client.Run(cluster.first.storage.PutBatch(native_key, Bytes::Copy("late"), metadata, batch)).version);
   client.Run(cluster.second.Put("acknowledged"));
   client.start_unix_us += ToMicroseconds(24h);
   EXPECT_EQ(client.Run(cluster.third.Get()), "acknowledged");
   const WriteCondition condition{.if_match = "other"};
-  TestGateway& gateway = cluster.first;
-  EXPECT_EQ(
-      client.Run(TestGateway::GetOutcome(DeleteObject(gateway.storage, gateway.buckets, bucket, "clip", condition))),
-      "NoSuchBucket");
+  EXPECT_EQ(client.Run(TestGateway::GetOutcome(cluster.first.Delete(condition))), "PreconditionFailed");
 }
 
 TEST(ConcurrencyTest, ExactlyOneOfSeveralConditionalWritesSucceeds) {

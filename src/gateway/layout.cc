@@ -13,15 +13,13 @@ std::pair<BucketIdentity, std::string> ParseObjectKey(std::string_view native_ke
   return {bucket, std::string(rest)};
 }
 
-std::string MakeObjectTag(const ObjectRecord& record) {
-  return FormatEtag(record.content, record.part_count).replace(0, 1, kObjectTagPrefix);
-}
+std::string MakeObjectTag(std::string quoted_etag) { return std::move(quoted_etag.replace(0, 1, kObjectTagPrefix)); }
 
 Metadata EncodeObjectRecord(const ObjectRecord& record) {
   Metadata metadata = EncodeRecord(record);
   // Conditions compare the times of an object's versions, so those must not decrease.
   metadata.try_emplace(kMonotonicTimeMetadataName);
-  metadata.try_emplace(kTagMetadataName, MakeObjectTag(record));
+  metadata.try_emplace(kTagMetadataName, MakeObjectTag(FormatEtag(record.content, record.part_count)));
   return metadata;
 }
 

@@ -25,6 +25,7 @@ inline constexpr std::string_view kBucketTombstonePrefix = ".s3/d/";  // NAME/BU
 inline constexpr std::string_view kBucketIndexPrefix = ".s3/i/";      // NUMBER
 inline constexpr std::string_view kObjectPrefix = ".s3/o/";           // NAME/BUCKET_ID/KEY
 inline constexpr std::string_view kDocumentPrefix = ".s3/p/";         // NAME/BUCKET_ID/DOCUMENT/NUMBER
+inline constexpr std::string_view kFenceNamePrefix = ".s3/f/";        // SLOT; the name of a group-local key.
 inline constexpr std::string_view kSweepKey = ".s3/sweep";
 inline constexpr size_t kBucketCopyCount = 8;
 
@@ -147,7 +148,7 @@ Metadata EncodeRecord(const Record& record, const char* name = kRecordName) {
 
 // An object's tag is this, its ETag without quotes, and a terminator. Objects of releases up to 0.2.0 have none.
 inline constexpr std::string_view kObjectTagPrefix = "o";
-std::string MakeObjectTag(const ObjectRecord& record);
+std::string MakeObjectTag(std::string quoted_etag);
 Metadata EncodeObjectRecord(const ObjectRecord& record);
 
 template <typename Record>

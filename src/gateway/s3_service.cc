@@ -60,7 +60,7 @@ S3Service::S3Service(Client& client, Executor& executor, S3Credentials credentia
                      uint64_t min_part_size)
     : shared_(shared),
       storage_(client, executor),
-      buckets_(storage_, shared.retained_versions),
+      buckets_(storage_),
       configurations_(storage_, buckets_, shared.configuration_change_count),
       uploads_(storage_, buckets_, min_part_size),
       readiness_(storage_),

@@ -22,7 +22,6 @@ struct SharedState {
   RequestMetrics metrics;
   PutSequencer put_sequencer;
   std::atomic<uint64_t> configuration_change_count = 0;
-  std::shared_ptr<RetainedVersions> retained_versions = std::make_shared<RetainedVersions>();
 };
 
 // Authenticates S3 requests and runs them, on the thread of `executor`.

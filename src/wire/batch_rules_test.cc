@@ -12,8 +12,8 @@ namespace {
 
 using testing::HasSubstr;
 
-std::string DescribeViolation(WriteBatch batch) {
-  const char* violation = FindBatchViolation({.key = "object", .batch = std::move(batch)});
+std::string DescribeViolation(const WriteBatch& batch) {
+  const char* violation = FindBatchViolation({.key = "object", .batch = batch});
   return violation != nullptr ? violation : "";
 }
 

@@ -181,6 +181,27 @@ def test_a_cluster_without_takeovers_reaches_version_2(select_release):
             kill_node(deployment, 0)
 
 
+def test_finish_upgrade_refuses_while_a_key_has_the_routed_prefix(select_release):
+    key = b"\xff\xffkaskade-routed/name12345678".decode(errors="surrogateescape")
+    with Deployment() as deployment:
+        deployment.start_new_cluster(GROUP_COUNT)
+        deployment.put_object(key, b"value")
+        select_release("new")
+        upgrade_monitors(deployment)
+        for rack in range(3):
+            upgrade_rack(deployment, rack)
+        wait_until(lambda: get_cluster_version(deployment) == 2, "cluster version 2")
+        assert deployment.get_object(key) == b"value"
+        assert b"need cluster version 3" in deployment.run("put", key, "-", check=False).stderr
+        result = deployment.run("finish-upgrade", "--yes", check=False)
+        assert result.returncode == CONDITION_FAILED and b"name12345678 has the prefix" in result.stderr, result
+        deployment.run("rm", key)
+        deployment.run("finish-upgrade", "--yes")
+        deployment.put_object(key, b"routed")
+        assert deployment.get_object(key) == b"routed"
+        assert deployment.run("ls").stdout == b""
+
+
 def test_a_new_cluster_starts_at_version_3(deployment, select_release):
     assert b"cluster version 3 needs 0.3.0" in deployment.run("ls", check=False).stderr
     select_release("new")

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from s3.endpoint import Endpoint, run_gateway
 
 KEYS = [str(index) for index in range(1000)]
@@ -36,7 +36,7 @@ def delete_objects(endpoint, keys):
 
 
 def test_each_deleted_key_restarts_the_request_timeout(start_cluster):
-    """The 1,000 keys take 32 turns of 32 deletes. Each turn needs a sync of 300 ms, so all take over 9 s."""
+    """In turns of 32 deletes, each with a sync of 300 ms, the 1,000 keys would take longer than the request timeout."""
     cluster = start_cluster(nodes=3, groups=4, s3=True)
     setup_endpoint = Endpoint.from_cluster(cluster)
     assert setup_endpoint.send_signed("PUT", "/clips", {})[0] == 200
@@ -66,10 +66,7 @@ def test_batch_deletes_the_keys_of_slow_groups(start_cluster, has_all_keys):
     assert_promise(not failed_keys, f"{len(failed_keys)} keys remain")
 
 
-@pytest.mark.parametrize(
-    "max_blocked_group_count",
-    [24, pytest.param(200, marks=mark_known_issue("32 blocked groups occupy all tasks", is_certain=False))],
-)
+@pytest.mark.parametrize("max_blocked_group_count", [24, 200])
 @pytest.mark.cores(2)
 def test_batch_deletes_other_keys_beside_many_blocked_groups(start_cluster, max_blocked_group_count):
     cluster = start_cluster(nodes=6, groups=1024, s3=True)

@@ -108,13 +108,13 @@ def test_abandoned_requests_fire_the_error_alert(cluster, outage):
 
 def test_timeout_covers_all_steps_of_a_request(cluster, outage):
     with start_gateway(cluster, outage, "--request-timeout-s=1") as gateway:
-        # Each batch of 32 keys would wait for a whole timeout, for over half a minute in all.
+        # If the keys waited for a whole timeout in turns of 32, they would take over half a minute.
         objects = [{"Key": gateway.unavailable_target.rsplit("/", 1)[1]}] * 1000
         start_time = time.monotonic()
         response = gateway.endpoint.create_client().delete_objects(Bucket=BUCKET, Delete={"Objects": objects})
-        assert time.monotonic() - start_time >= 0.8
+        assert 0.8 <= time.monotonic() - start_time < 15
         assert len(response["Errors"]) == len(objects)
-        assert sum("no progress for 1 s" in error["Message"] for error in response["Errors"]) > len(objects) / 2
+        assert all(re.search("no progress for 1 s|timeout", error["Message"]) for error in response["Errors"])
 
 
 def test_every_refusal_is_counted(cluster, outage):

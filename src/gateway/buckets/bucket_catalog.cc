@@ -1,8 +1,8 @@
 #include "gateway/buckets/bucket_catalog.h"
 
+#include "base/instrumentation.h"
 #include "gateway/legacy/open_upload_converter.h"
 #include "gateway/runtime/task_group.h"
-#include "gateway/s3_request.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -10,6 +10,12 @@ namespace {
 constexpr size_t kMaxCachedBuckets = 10'000;
 // While requests for one bucket overlap, its lookups start at least this far apart (journal/s3-speed.md).
 constexpr Duration kMinReadInterval = 1ms;
+// No guarantee depends on this. It bounds the harm of a bucket that ends without a fence, as when all its records are
+// lost.
+constexpr Duration kMaxCacheAge = 10s;
+// Gateways serve from cluster version 3, which refuses those of release 0.2.0. Their last writes, which ignore fences,
+// are applied or dropped long before this time has passed.
+constexpr Duration kMaxUnfencedWriteDelay = 5min;
 constexpr std::array kBucketRecordPrefixes = {kBucketPrefix, kBucketCopyPrefix};
 // How long a request waits for a step that it can do without.
 constexpr Duration kOptionalStepTimeout = 500ms;
@@ -54,11 +60,13 @@ Task<> BucketCatalog::Delete(std::string name) {
     if (!has_objects) {
       if (!std::exchange(bucket->record.deleting, true)) bucket->version = co_await records_.WritePrimary(*bucket);
       if (!bucket->version) continue;
+      if (KASKADE_PLANTED_BUG("s3_fence_precedes_revocation")) co_await fences_.Raise(name);
       co_await records_.RevokeCopies(name);
+      if (!KASKADE_PLANTED_BUG("s3_fence_precedes_revocation")) co_await fences_.Raise(name);
       has_objects = co_await HasObjects(*bucket);
     }
     if (has_objects) {
-      const bool retained = co_await Retain(*bucket);
+      const std::optional<Bucket> retained = co_await Retain(*bucket);
       if (retained) throw S3Error(kBucketNotEmpty, "The bucket '{}' is not empty.", name);
       continue;
     }
@@ -78,7 +86,9 @@ Task<> BucketCatalog::RemoveDeletedBucket(BucketIdentity bucket) {
 Task<bool> BucketCatalog::HasObjects(const BucketIdentity& bucket) {
   std::string start_after;
   while (true) {
-    const ListPage page = co_await storage_.List(bucket.GetObjectKey(""), start_after, 16);
+    const ListOptions options{
+        .prefix = bucket.GetObjectKey(""), .start_after = start_after, .limit = 16, .bypasses_index = true};
+    const ListPage page = co_await storage_.List(options);
     for (const ObjectInfo& info : page.objects) {
       const std::optional<ObjectInfo> object = co_await legacy::ConfirmObject(storage_, info);
       if (object && !IsPlaceholder(*object)) co_return true;
@@ -121,9 +131,15 @@ Task<> BucketCatalog::ServeWaiters(std::string name, Entry& entry) {
   while (!entry.waiters.empty()) {
     const std::vector<std::shared_ptr<Waiter>> waiters = std::exchange(entry.waiters, {});
     const Clock start = storage_.GetExecutor().ReadClock();
+    first_lookup_time_ = std::min(first_lookup_time_, start.now);
     std::exception_ptr exception;
     try {
+      const KnownFence known_fence = fences_.GetKnown(name);
       entry.bucket = co_await records_.Lookup(name, entry.lookup_state);
+      entry.read_time = start.now;
+      if (entry.bucket)
+        entry.bucket->known_fence =
+            KASKADE_PLANTED_BUG("s3_fence_is_read_after_bucket") ? fences_.GetKnown(name) : known_fence;
     } catch (...) {
       exception = std::current_exception();
     }
@@ -145,11 +161,32 @@ Task<Bucket> BucketCatalog::GetCurrent(std::string name) {
   co_return std::move(*bucket);
 }
 
+const Bucket* BucketCatalog::FindCached(const std::string& name) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return nullptr;
+  const Entry& entry = found->second;
+  const bool is_recent = storage_.GetExecutor().ReadClock().now < entry.read_time + kMaxCacheAge;
+  return entry.bucket && !entry.bucket->record.deleting && is_recent ? &*entry.bucket : nullptr;
+}
+
 Task<Bucket> BucketCatalog::GetCached(std::string name) {
-  if (const auto entry = entries_.find(name); entry != entries_.end()) {
-    if (const std::optional<Bucket>& bucket = entry->second.bucket) co_return *bucket;
-  }
+  if (const Bucket* bucket = FindCached(name)) co_return *bucket;
   co_return co_await GetCurrent(std::move(name));
+}
+
+// The fence is read also without a cached bucket, so that the result admits a write that cannot be repeated.
+Task<Bucket> BucketCatalog::GetCurrentForObject(const ObjectName& name) {
+  Bucket bucket = co_await GetCached(name.bucket);
+  const uint64_t hash = GetKeyHash(bucket.GetObjectKey(name.key));
+  const FenceValue fence = co_await fences_.ReadFence(name.bucket, hash);
+  const bool may_have_lost_fence = co_await MayHaveLostFence(bucket, hash);
+  if (fence <= bucket.known_fence.value && !may_have_lost_fence) co_return bucket;
+  co_return co_await GetCurrent(name.bucket);
+}
+
+Task<bool> BucketCatalog::MayHaveLostFence(const Bucket& bucket, uint64_t hash) {
+  const uint64_t lineage = co_await fences_.ReadLineage(hash);
+  co_return lineage > bucket.known_fence.lineage && !KASKADE_PLANTED_BUG("s3_fence_is_never_lost");
 }
 
 Task<bool> BucketCatalog::Exists(const BucketIdentity& bucket) {
@@ -157,42 +194,83 @@ Task<bool> BucketCatalog::Exists(const BucketIdentity& bucket) {
   co_return current && current->id == bucket.id;
 }
 
-Task<bool> BucketCatalog::Retain(const BucketIdentity& bucket) {
+Task<std::optional<Bucket>> BucketCatalog::Retain(const BucketIdentity& bucket) {
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     std::optional<Bucket> current = co_await Find(bucket.name);
-    if (!current || current->id != bucket.id) co_return false;
-    if (!std::exchange(current->record.deleting, false)) co_return true;
+    if (!current || current->id != bucket.id) co_return std::nullopt;
+    if (!std::exchange(current->record.deleting, false)) co_return current;
     const std::optional<Version> version = co_await records_.WritePrimary(*current);
     if (!version) continue;
     co_await RunOptionalTask(storage_, records_.Publish(bucket), kOptionalStepTimeout);
-    co_return true;
+    co_return current;
   }
   ThrowTooManyConflicts();
 }
 
-Task<bool> BucketCatalog::RetainAfterRead(const BucketIdentity& bucket, std::string key, Version version) {
-  const KeyLocation location = co_await storage_.Locate(bucket.GetObjectKey(key));
-  if (retained_versions_->Covers(bucket.id, location.group, version)) co_return true;
-  const bool retained = co_await Retain(bucket);
-  if (retained) retained_versions_->Add(bucket.id, location.group, version);
-  co_return retained;
+Task<bool> BucketCatalog::ConfirmObject(const Bucket& bucket, uint64_t hash, bool may_be_legacy) {
+  const bool may_be_unfenced =
+      may_be_legacy && storage_.GetExecutor().ReadClock().now - first_lookup_time_ < kMaxUnfencedWriteDelay;
+  // A deletion that had flagged the record may have raised the fence before the loss.
+  const uint64_t lineage = co_await fences_.ReadLineage(hash);
+  if (lineage <= (bucket.record.deleting ? 0 : bucket.known_fence.lineage) && !may_be_unfenced) co_return true;
+  const std::optional<Bucket> retained = co_await Retain(bucket);
+  co_return retained.has_value();
 }
 
-Task<bool> BucketCatalog::RetainAfterWrite(const BucketIdentity& bucket, std::string key, Version version) {
-  try {
-    const bool retained = co_await Retain(bucket);
-    if (retained) {
-      const KeyLocation location = co_await storage_.Locate(bucket.GetObjectKey(key));
-      retained_versions_->Add(bucket.id, location.group, version);
-      co_return true;
+Task<std::optional<WriteResult>> BucketCatalog::WriteBehindFence(Bucket bucket, WriteKind kind, std::string native_key,
+                                                                 Batch batch, const WriteFunction& write) {
+  const uint64_t hash = GetKeyHash(native_key);
+  for (int attempt = 0;; ++attempt) {
+    co_await storage_.WaitBeforeAttempt(attempt);
+    // A flagged record is never cached, so this request has read it. A delete needs no more, and must not cancel the
+    // deletion that it may be preparing.
+    if (bucket.record.deleting && kind == WriteKind::kDelete) co_return co_await write(std::move(batch));
+    std::optional<Bucket> current;
+    if (bucket.record.deleting && !KASKADE_PLANTED_BUG("s3_write_ignores_deletion_flag")) {
+      current = co_await Retain(bucket);
+      if (!current) co_return std::nullopt;
+      bucket = *current;
     }
-    // If the version still exists, the deletion's listing missed it, so no reader was allowed to return it.
-    const bool removed = co_await storage_.Delete(bucket.GetObjectKey(key), RequireVersion(version));
-    if (removed) co_return false;
-  } catch (const S3Error& error) {
-    throw S3Error(kInternalError, "The object was written, but its bucket could not be checked: {}", error.what());
+    Batch fenced_batch = batch;
+    fenced_batch.conditions.insert(fenced_batch.conditions.begin(),
+                                   BucketFences::RequireAtMost(bucket.name, hash, bucket.known_fence.value));
+    WriteResult result = co_await write(std::move(fenced_batch));
+    if (result.failed_condition == 0) {
+      KASKADE_COVER("s3_write_meets_a_fence");
+      co_await fences_.ReadFence(bucket.name, hash);
+      current = co_await Find(bucket.name);
+      if (!current || current->id != bucket.id) co_return std::nullopt;
+      bucket = *current;
+      continue;
+    }
+    if (result.failed_condition) --*result.failed_condition;
+    const bool exists = co_await ConfirmWrite(bucket, kind, std::move(native_key), result.version);
+    co_return exists ? std::optional(result) : std::nullopt;
   }
-  throw S3Error(kInternalError, "The object was written while it and its bucket were deleted.");
+}
+
+Task<bool> BucketCatalog::ConfirmWrite(const Bucket& bucket, WriteKind kind, std::string native_key,
+                                       std::optional<Version> version) {
+  try {
+    const bool may_have_lost_fence = co_await MayHaveLostFence(bucket, GetKeyHash(native_key));
+    if (!may_have_lost_fence) co_return true;
+    KASKADE_COVER("s3_write_follows_the_loss_of_a_fence");
+    if (!version) co_return co_await Exists(bucket);
+    if (kind == WriteKind::kDelete) {
+      const bool exists = co_await Exists(bucket);
+      if (exists) co_return true;
+    } else {
+      const std::optional<Bucket> retained = co_await Retain(bucket);
+      if (retained) co_return true;
+      // If the version still exists, the deletion's listing missed it, so no reader was allowed to return it.
+      const bool removed = co_await storage_.Delete(std::move(native_key), RequireVersion(version));
+      if (removed) co_return false;
+    }
+  } catch (const S3Error& error) {
+    throw S3Error(kInternalError, "The write may have been applied, but its bucket could not be checked: {}",
+                  error.what());
+  }
+  throw S3Error(kInternalError, "The write may have been applied while its bucket was deleted.");
 }
 
 }  // namespace kaskade::gateway

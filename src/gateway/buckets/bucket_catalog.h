@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -7,23 +8,24 @@
 #include <vector>
 
 #include "gateway/buckets/bucket_records.h"
-#include "gateway/objects/retained_versions.h"
 #include "gateway/runtime/request_scope.h"
+#include "gateway/s3_request.h"
 
 namespace kaskade::gateway {
 
 // Creates, deletes, lists and caches buckets. Not thread-safe. Throws S3Error. It runs tasks in the background, so it
 // must outlive the client.
 //
-// A deletion flags the bucket's primary record, revokes the copies, lists the bucket, and commits only if the record is
-// unchanged. A writer writes its object, and then finds a copy or clears the flag. So either the deletion sees the
-// object or the writer sees the deletion, with no lock and no clock (journal/s3-bucket-copies.md).
+// A deletion flags the bucket's primary record, revokes the copies, raises the bucket's fence in every group, lists the
+// bucket, and commits only if the record is unchanged. A write requires that the fence in its group has not passed the
+// value that its gateway knew before it found a copy or cleared the flag. So either the deletion sees the object or the
+// write fails, with no lock and no clock (journal/s3-bucket-fence.md).
 class BucketCatalog {
  public:
-  // The threads of a gateway share `retained_versions`.
-  explicit BucketCatalog(Storage& storage,
-                         std::shared_ptr<RetainedVersions> retained_versions = std::make_shared<RetainedVersions>())
-      : storage_(storage), records_(storage), retained_versions_(std::move(retained_versions)) {}
+  enum class WriteKind : bool { kPut, kDelete };
+  using WriteFunction = std::function<Task<WriteResult>(Batch)>;
+
+  explicit BucketCatalog(Storage& storage) : storage_(storage), records_(storage), fences_(storage) {}
 
   BucketRecords& GetRecords() { return records_; }
 
@@ -37,19 +39,25 @@ class BucketCatalog {
   Task<std::optional<Bucket>> Find(std::string name);
   // Like Find, but throws NoSuchBucket.
   Task<Bucket> GetCurrent(std::string name);
-  // Like GetCurrent, but the bucket may have been deleted. The caller must validate its result with Retain.
+  // The same, but while the fence in the group of the object `name` allows the cached bucket, it reads only that.
+  Task<Bucket> GetCurrentForObject(const ObjectName& name);
+  // Like GetCurrent, but the bucket may have been deleted. Only WriteBehindFence and ConfirmObject can rely on it.
   Task<Bucket> GetCached(std::string name);
 
   // Returns whether `bucket` still exists, and leaves a running deletion alone.
   Task<bool> Exists(const BucketIdentity& bucket);
-  // Returns whether `bucket` still exists. If so, it will exist as long as any object that was in it before this call.
-  // It cancels a running deletion, so only a caller that has seen or written an object may use it.
-  Task<bool> Retain(const BucketIdentity& bucket);
-  // Retain, after the caller read `version` of `key`. Sends no request if an earlier read or write covers that version.
-  Task<bool> RetainAfterRead(const BucketIdentity& bucket, std::string key, Version version);
-  // Retain, after the caller wrote `version` of `key`. Returns false, and removes that version, if the bucket was
-  // deleted before the write. Every failure is an InternalError.
-  Task<bool> RetainAfterWrite(const BucketIdentity& bucket, std::string key, Version version);
+  // Returns `bucket` if it still exists. It will then exist as long as any object that was in it before this call. It
+  // cancels a running deletion, so only a caller that has seen an object or is about to write one may use it.
+  Task<std::optional<Bucket>> Retain(const BucketIdentity& bucket);
+  // Returns whether an object that was read from the group of `hash` is in an existing bucket. Sends no request unless
+  // that group has lost data, and maybe its fence, since `bucket` was read. The other exception is an object that
+  // `may_be_legacy`, which release 0.2.0 may just have written without a fence.
+  Task<bool> ConfirmObject(const Bucket& bucket, uint64_t hash, bool may_be_legacy);
+
+  // Calls `write`, which writes `native_key`, with `batch` and a further condition, and again if only that has failed.
+  // Returns the result, for which the bucket existed, or nothing if it was deleted and the write has no effect.
+  Task<std::optional<WriteResult>> WriteBehindFence(Bucket bucket, WriteKind kind, std::string native_key, Batch batch,
+                                                    const WriteFunction& write);
 
  private:
   struct Waiter {
@@ -60,6 +68,7 @@ class BucketCatalog {
 
   struct Entry {
     std::optional<Bucket> bucket;
+    TimePoint read_time;
     bool reading = false;
     // For the next lookup: the one in flight started before their calls. A cancelled one has no `coroutine`.
     std::vector<std::shared_ptr<Waiter>> waiters;
@@ -67,13 +76,20 @@ class BucketCatalog {
   };
 
   Task<> ServeWaiters(std::string name, Entry& entry);
+  // Returns null unless the cache has a recent record that no deletion had flagged.
+  const Bucket* FindCached(const std::string& name);
+  Task<bool> MayHaveLostFence(const Bucket& bucket, uint64_t hash);
+  // Returns whether `bucket` existed for a write that has passed its fence, and got `version` unless it had no effect.
+  // If not, it has undone the write. Every failure is an InternalError.
+  Task<bool> ConfirmWrite(const Bucket& bucket, WriteKind kind, std::string native_key, std::optional<Version> version);
   Task<bool> HasObjects(const BucketIdentity& bucket);
   Task<> RemoveDeletedBucket(BucketIdentity bucket);
 
   Storage& storage_;
   BucketRecords records_;
+  BucketFences fences_;
+  TimePoint first_lookup_time_ = kNever;
   std::map<std::string, Entry> entries_;
-  const std::shared_ptr<RetainedVersions> retained_versions_;
 };
 
 [[noreturn]] void ThrowNoSuchBucket(std::string_view name);

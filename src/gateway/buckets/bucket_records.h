@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/buckets/bucket_fences.h"
 #include "gateway/buckets/bucket_index.h"
 
 namespace kaskade::gateway {
@@ -16,13 +17,14 @@ struct Bucket : BucketIdentity {
   std::optional<Version> version;
   BucketState state = BucketState::kAdopted;
   bool is_suspect = false;  // It was read from a copy whose revocation may have been lost.
+  KnownFence known_fence;   // Set by BucketCatalog. It admits writes only unless `record.deleting` is set.
 };
 
 // The native objects of a bucket (journal/s3-bucket-copies.md). Not thread-safe. Throws S3Error.
 //
 // The primary record decides every change, by compare-and-swap. Requests read any one of its copies. The invariant: if
 // a copy holds the record, then no deletion has got past RevokeCopies. So a copy proves that the bucket exists, and
-// that any deletion will see every object written so far. A record that is older than a loss in its group proves
+// that any deletion has yet to raise its fence. A record that is older than a loss in its group proves
 // nothing by itself.
 class BucketRecords {
  public:

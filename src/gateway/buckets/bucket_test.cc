@@ -38,7 +38,7 @@ TEST(BucketTest, NewGatewayNeedsOneCopyOfTheRecordAndFourReplicasOfTheIndex) {
     std::set<std::string> available_keys = {GetBucketCopyKey("bucket", copy)};
     for (size_t index = 0; index < 4; ++index) available_keys.insert(fmt::format(".s3/i/{}", (copy + index) % 9));
     client.is_unavailable = [&](const std::string& key) {
-      return !key.starts_with(kObjectPrefix) && !available_keys.contains(key);
+      return !key.starts_with(kObjectPrefix) && !IsGroupLocalKey(key) && !available_keys.contains(key);
     };
     EXPECT_EQ(RunWithoutWaiting(cluster, cluster.second.Put("data")), kOk);
     EXPECT_EQ(RunWithoutWaiting(cluster, cluster.third.Get()), "data");

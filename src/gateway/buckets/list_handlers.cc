@@ -26,10 +26,14 @@ class Listing {
       const Bucket bucket = co_await context_.buckets.GetCached(context_.name.bucket);
       query.native_prefix = bucket.GetObjectKey("");
       page = co_await ListKeys(context_.storage, query);
-      // A listed object may be that of a put that is racing with the bucket's deletion.
-      Task<bool> check = page.entries.empty() ? context_.buckets.Exists(bucket) : context_.buckets.Retain(bucket);
-      const bool exists = co_await check;
-      if (exists) co_return;
+      // After the loss of a fence, a listed object may be that of a put that is racing with the bucket's deletion.
+      if (page.entries.empty()) {
+        const bool exists = co_await context_.buckets.Exists(bucket);
+        if (exists) co_return;
+      } else {
+        const std::optional<Bucket> retained = co_await context_.buckets.Retain(bucket);
+        if (retained) co_return;
+      }
     }
     ThrowTooManyConflicts();
   }
@@ -148,7 +152,7 @@ Task<HttpResponse> HandleListMultipartUploads(Context& context) {
   co_await legacy::ConvertIndexedUploads(context.storage, legacy_prefix);
   listing.page = co_await ListOpenUploads(context.storage, query, std::string(id_marker));
   // An upload may be missing because of a completion that is racing with the bucket's deletion.
-  const bool retained = co_await context.buckets.Retain(bucket);
+  const std::optional<Bucket> retained = co_await context.buckets.Retain(bucket);
   if (!retained) ThrowNoSuchBucket(bucket.name);
 
   const std::vector<KeyEntry>& entries = listing.page.entries;

@@ -24,21 +24,28 @@ Task<> DeleteKey(Storage& storage, std::string key) { co_await storage.Delete(st
 }  // namespace
 
 Task<std::string> MultipartStore::Create(const ObjectName& name, ObjectRecord object) {
-  const Bucket bucket = co_await buckets_.GetCurrent(name.bucket);
   Executor& executor = storage_.GetExecutor();
   OpenUploadRecord record{executor.ReadClock().unix_us, std::move(object)};
   // S3 lists the uploads of one key in the order of their creation.
   record.object.upload_id = fmt::format("{:0{}x}{}", record.created_unix_us, kUploadIdTimeSize,
                                         executor.GenerateRandomHex((kUploadIdSize - kUploadIdTimeSize) / 2));
-  const UploadKeys keys = UploadKeys::Make(bucket, name.key, record.object.upload_id);
-  co_await storage_.Put(keys.GetOpenKey(name.key), Bytes(), EncodeRecord(record));
-  co_return keys.id;
+  for (int attempt = 0;; ++attempt) {
+    co_await storage_.WaitBeforeAttempt(attempt);
+    const Bucket bucket = co_await buckets_.GetCached(name.bucket);
+    const std::string key = UploadKeys::Make(bucket, name.key, record.object.upload_id).GetOpenKey(name.key);
+    const BucketCatalog::WriteFunction write = [&](Batch batch) {
+      return storage_.PutBatch(key, Bytes(), EncodeRecord(record), std::move(batch));
+    };
+    const std::optional<WriteResult> result =
+        co_await buckets_.WriteBehindFence(bucket, BucketCatalog::WriteKind::kPut, key, Batch(), write);
+    if (result) co_return record.object.upload_id;
+  }
 }
 
 Task<UploadTarget> MultipartStore::FindTarget(const ObjectName& name, std::string upload_id) {
-  const Bucket bucket = co_await buckets_.GetCurrent(name.bucket);
+  const Bucket bucket = co_await buckets_.GetCurrentForObject(name);
   if (!IsValidUploadId(upload_id)) ThrowNoSuchUpload();
-  UploadTarget target{UploadKeys::Make(bucket, name.key, std::move(upload_id)), name.key};
+  UploadTarget target{UploadKeys::Make(bucket, name.key, std::move(upload_id)), name.key, std::nullopt, bucket};
   if (legacy::IsUploadId(target.keys.id)) {
     target.legacy_result = co_await legacy::PrepareForRequest(storage_, bucket, name.key, target.keys.id);
   }
@@ -72,9 +79,9 @@ Task<std::optional<ObjectRecord>> MultipartStore::FindResult(const UploadTarget&
   if (target.legacy_result) co_return target.legacy_result;
   const std::optional<ObjectInfo> info = co_await storage_.Head(target.keys.GetResultKey());
   if (!info) co_return std::nullopt;
-  // The completion may be racing with the bucket's deletion, and this request is about to reveal it.
-  const bool retained = co_await buckets_.Retain(target.keys.bucket);
-  if (!retained) ThrowNoSuchBucket(target.keys.bucket.name);
+  const bool exists =
+      co_await buckets_.ConfirmObject(target.bucket, target.keys.hash, legacy::IsUploadId(target.keys.id));
+  if (!exists) ThrowNoSuchBucket(target.keys.bucket.name);
   co_return DecodeRecord<ObjectRecord>(*info);
 }
 
@@ -184,7 +191,7 @@ Task<std::optional<ObjectRecord>> MultipartStore::AttemptCompletion(const OpenUp
   try {
     manifest = co_await ReadManifest(upload, request);
     object = request.BuildObject(upload.record.object, manifest);
-    batch = co_await EvaluateCondition(storage_, buckets_, keys.bucket, upload.object_key, request.condition);
+    batch = co_await EvaluateCondition(storage_, buckets_, upload.bucket, upload.object_key, request.condition);
   } catch (const S3Error&) {
     refusal = std::current_exception();
   }
@@ -199,12 +206,15 @@ Task<std::optional<ObjectRecord>> MultipartStore::AttemptCompletion(const OpenUp
   }
   batch.side_records = {{upload.GetOpenKey(), /*is_delete=*/true}, MakeResultRecord(keys, object)};
   if (!KASKADE_PLANTED_BUG("s3_unused_parts_stay")) batch.side_records.push_back(MakeUnusedPartsRecord(keys, manifest));
-  const WriteResult result =
-      co_await storage_.PutBatch(keys.bucket.GetObjectKey(upload.object_key), Bytes::FromString(Encode(manifest)),
-                                 EncodeMultipartObjectRecord(keys, object), std::move(batch));
-  if (!result.version) co_return std::nullopt;
-  const bool retained = co_await buckets_.RetainAfterWrite(keys.bucket, upload.object_key, *result.version);
-  if (!retained) ThrowNoSuchBucket(keys.bucket.name);
+  const std::string native_key = keys.bucket.GetObjectKey(upload.object_key);
+  const BucketCatalog::WriteFunction write = [&](Batch fenced_batch) {
+    return storage_.PutBatch(native_key, Bytes::FromString(Encode(manifest)), EncodeMultipartObjectRecord(keys, object),
+                             std::move(fenced_batch));
+  };
+  const std::optional<WriteResult> result = co_await buckets_.WriteBehindFence(
+      upload.bucket, BucketCatalog::WriteKind::kPut, native_key, std::move(batch), write);
+  if (!result) ThrowNoSuchBucket(keys.bucket.name);
+  if (!result->version) co_return std::nullopt;
   co_return object;
 }
 

@@ -20,6 +20,7 @@ struct UploadTarget {
   std::string object_key;  // The S3 key.
   // The object of a completion that an earlier release has recorded, until the converter gets to that record.
   std::optional<ObjectRecord> legacy_result;
+  Bucket bucket;  // As this request has read it.
 };
 
 struct OpenUpload : UploadTarget {

@@ -14,21 +14,26 @@ constexpr size_t kMemorySizePerPart = 256;
   throw S3Error(kInternalError, "The stored object is shorter than its record states.");
 }
 
+// The conversion of a multipart object gives it a tag.
+bool MayBeLegacy(const StoredObject& object) {
+  return !object.has_tag || (object.record.part_count != 0 && legacy::IsUploadId(object.record.upload_id));
+}
+
 }  // namespace
 
 void ThrowNoSuchKey() { throw S3Error(kNoSuchKey, "The specified key does not exist."); }
 
 void ThrowPreconditionFailed() { throw S3Error(kPreconditionFailed, "A precondition of the request does not hold."); }
 
-Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets,
-                                                   const BucketIdentity& bucket, std::string key) {
+Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets, const Bucket& bucket,
+                                                   std::string key) {
   std::optional<ObjectInfo> info = co_await storage.Head(bucket.GetObjectKey(key));
   info = co_await legacy::ConfirmObject(storage, std::move(info));
   if (!info) co_return std::nullopt;
   StoredObject object = StoredObject::Decode(*info);
   if (object.record.placeholder) co_return object;
-  const bool retained = co_await buckets.RetainAfterRead(bucket, key, object.version);
-  if (!retained) ThrowNoSuchBucket(bucket.name);
+  const bool exists = co_await buckets.ConfirmObject(bucket, GetKeyHash(info->key), MayBeLegacy(object));
+  if (!exists) ThrowNoSuchBucket(bucket.name);
   co_return object;
 }
 
@@ -41,16 +46,12 @@ Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketC
     reader->native_key_ = bucket.GetObjectKey(name.key);
     const bool found = co_await reader->ReadRecord(expected_range);
     if (!found) {
-      const Bucket current = co_await buckets.GetCurrent(name.bucket);
+      const Bucket current = co_await buckets.GetCurrentForObject(name);
       if (current.id == bucket.id) ThrowNoSuchKey();
       continue;
     }
-    if (KASKADE_PLANTED_BUG("s3_settled_object_by_clock") &&
-        reader->object_.modified_unix_us + kMicrosecondsPerSecond < storage.GetExecutor().ReadClock().unix_us) {
-      co_return reader;
-    }
-    // The object may be that of a put that lost the race against the bucket's deletion.
-    const bool valid = co_await buckets.RetainAfterRead(bucket, name.key, reader->object_.version);
+    const bool valid =
+        co_await buckets.ConfirmObject(bucket, GetKeyHash(reader->native_key_), MayBeLegacy(reader->object_));
     if (valid) co_return reader;
   }
   ThrowTooManyConflicts();

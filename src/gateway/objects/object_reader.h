@@ -29,8 +29,8 @@ struct StoredObject {
 };
 
 // Reads the object on which a write depends, or its placeholder. `bucket` must have been read during this request.
-Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets,
-                                                   const BucketIdentity& bucket, std::string key);
+Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets, const Bucket& bucket,
+                                                   std::string key);
 
 [[noreturn]] void ThrowNoSuchKey();
 [[noreturn]] void ThrowPreconditionFailed();

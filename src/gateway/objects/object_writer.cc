@@ -15,6 +15,9 @@ namespace {
 // The window of an Upload, two chunks that wait for it, and the one that is being received.
 constexpr size_t kMaxHeldChunkCount = 7;
 
+// The condition of a larger put is also checked before its body is sent.
+constexpr uint64_t kMaxUncheckedBodySize = uint64_t{128} << 10;
+
 void CheckSize(uint64_t size) {
   if (size > kMaxObjectSize) {
     throw S3Error(kEntityTooLarge, "One request can store {} bytes at most; use a multipart upload.", kMaxObjectSize);
@@ -34,13 +37,70 @@ KeyCondition MakeNativeCondition(const WriteCondition& condition, const std::opt
   if (!current->has_tag || !is_only_if_match) return RequireKeyVersion("", current->version);
   const bool matches_any_etag = condition.if_match == "*" || KASKADE_PLANTED_BUG("s3_if_match_ignores_tag");
   return {.kind = KeyCondition::Kind::kTagStartsWith,
-          .tag = matches_any_etag ? std::string(kObjectTagPrefix) : MakeObjectTag(current->record)};
+          .tag = matches_any_etag ? std::string(kObjectTagPrefix) : MakeObjectTag(current->GetEtag())};
+}
+
+// The conditions that decide a WriteCondition without a read, by their index.
+enum TagCondition : uint8_t { kIsTaggedOrAbsent, kHasRequiredPresence, kHasEtag };
+
+// Returns the batch with those, or nothing if `condition` needs a read.
+std::optional<Batch> MakeTagBatch(const WriteCondition& condition) {
+  using enum KeyCondition::Kind;
+  Batch batch;
+  if (condition.IsEmpty()) return batch;
+  if (condition.size || condition.modified_unix_s || condition.copied_version) return std::nullopt;
+  if (condition.if_none_match && (condition.if_match || condition.if_none_match != "*")) return std::nullopt;
+  batch.conditions = {{.kind = kTagStartsWith, .tag = std::string(kObjectTagPrefix), .or_absent = true},
+                      {.kind = condition.if_match ? kPresent : kAbsent}};
+  if (!condition.if_match || condition.if_match == "*") return batch;
+  std::string digits = *condition.if_match;
+  std::erase(digits, '"');
+  constexpr size_t kMaxEtagSize = 64;
+  const std::string etag = '"' + digits + '"';
+  if (digits.size() > kMaxEtagSize || digits.find_first_not_of("0123456789abcdef-") != std::string::npos ||
+      !MatchesEtag(*condition.if_match, etag)) {
+    return std::nullopt;
+  }
+  batch.conditions.push_back({.kind = kTagStartsWith, .tag = MakeObjectTag(etag)});
+  return batch;
+}
+
+using ObjectWriteFunction = std::function<Task<WriteResult>(std::string native_key, Batch)>;
+
+// Runs `write` until it has been applied to an existing bucket while `condition` held, normally once and without a
+// read. Returns nothing if the key of a delete was absent. `is_repeatable` says that a refused write costs little.
+Task<std::optional<Version>> CommitWrite(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                         const WriteCondition& condition, BucketCatalog::WriteKind kind,
+                                         bool is_repeatable, const ObjectWriteFunction& write) {
+  std::optional<Batch> tag_batch = is_repeatable ? MakeTagBatch(condition) : std::nullopt;
+  for (int attempt = 0;; ++attempt) {
+    co_await storage.WaitBeforeAttempt(attempt);
+    Task<Bucket> bucket_read = tag_batch ? buckets.GetCached(name.bucket) : buckets.GetCurrentForObject(name);
+    Bucket bucket = co_await bucket_read;
+    Batch batch = tag_batch.value_or(Batch());
+    if (!tag_batch) batch = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
+    const std::string native_key = bucket.GetObjectKey(name.key);
+    const BucketCatalog::WriteFunction write_key = [&](Batch fenced_batch) {
+      return write(native_key, std::move(fenced_batch));
+    };
+    const std::optional<WriteResult> result =
+        co_await buckets.WriteBehindFence(std::move(bucket), kind, native_key, std::move(batch), write_key);
+    if (!result) continue;
+    if (!result->failed_condition) co_return result->version;
+    if (tag_batch && result->failed_condition != kIsTaggedOrAbsent) {
+      if (result->failed_condition == kHasEtag || !condition.if_match) ThrowPreconditionFailed();
+      if (kind == BucketCatalog::WriteKind::kDelete && KASKADE_PLANTED_BUG("s3_conditional_delete_of_absent_key"))
+        co_return std::nullopt;
+      ThrowNoSuchKey();
+    }
+    tag_batch.reset();
+  }
 }
 
 }  // namespace
 
-Task<Batch> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket,
-                              const std::string& key, const WriteCondition& condition) {
+Task<Batch> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const Bucket& bucket, const std::string& key,
+                              const WriteCondition& condition) {
   Batch batch;
   if (condition.IsEmpty()) co_return batch;
   const std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
@@ -118,67 +178,63 @@ Task<> ContentWriter::WriteChunk(Bytes chunk) {
   return storage_.WriteChunk(*upload_, std::move(chunk));
 }
 
-Task<std::optional<Version>> ContentWriter::Commit(Metadata metadata, Batch batch) {
+Task<WriteResult> ContentWriter::Commit(Metadata metadata, Batch batch) {
   RequestScope* scope = co_await CurrentScope();
   // Sending the same bytes again after a conflict is no progress.
   const RequestScope::PayloadTransfer transfer(std::exchange(was_sent_, true) ? nullptr : scope);
   Task<WriteResult> write = upload_
                                 ? storage_.FinishUpload(*upload_, std::move(metadata), std::move(batch))
                                 : storage_.PutBatch(native_key_, buffered_data_, std::move(metadata), std::move(batch));
-  const WriteResult result = co_await write;
-  co_return result.version;
+  co_return co_await write;
 }
 
 Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
                                  const ContentSource& source, std::vector<Field> headers,
                                  const WriteCondition& condition, PutSequencer::Put* sequenced_put) {
-  // Not the cache: the outcome of a write to a deleted bucket is unknown if another write replaces it there.
-  const Bucket bucket = co_await buckets.GetCurrent(name.bucket);
-  co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);  // Fails before the body is sent.
-
-  const std::string native_key = bucket.GetObjectKey(name.key);
-  ContentWriter writer(storage, native_key);
+  const uint64_t max_size = source.size.value_or(UINT64_MAX);
+  std::string native_key;
+  // A streamed body goes to one native key, and so needs the current bucket.
+  if (max_size > (condition.IsEmpty() ? ContentWriter::kBufferSize : kMaxUncheckedBodySize)) {
+    const Bucket bucket = co_await buckets.GetCurrentForObject(name);
+    co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
+    native_key = bucket.GetObjectKey(name.key);
+  } else {
+    const Bucket bucket = co_await buckets.GetCached(name.bucket);
+    native_key = bucket.GetObjectKey(name.key);
+  }
+  ContentWriter writer(storage, std::move(native_key));
   ObjectRecord record;
   record.content = co_await writer.Receive(source);
   record.headers = std::move(headers);
-  const Metadata metadata = EncodeObjectRecord(record);
-  for (int attempt = 0;; ++attempt) {
-    co_await storage.WaitBeforeAttempt(attempt);
-    Batch batch = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
-    if (attempt > 0 && !writer.IsBuffered()) ThrowConcurrentWrite();
-    if (sequenced_put != nullptr && attempt == 0) {
-      const bool has_turn = co_await sequenced_put->WaitForTurn(source.bytes.GetArrivalTime());
-      if (!has_turn) {
-        KASKADE_COVER("s3: a put is superseded by a later one");
-        co_return WrittenContent{std::move(record.content)};
-      }
+  if (sequenced_put != nullptr) {
+    const bool has_turn = co_await sequenced_put->WaitForTurn(source.bytes.GetArrivalTime());
+    if (!has_turn) {
+      KASKADE_COVER("s3: a put is superseded by a later one");
+      co_return WrittenContent{std::move(record.content)};
     }
-    const std::optional<Version> version = co_await writer.Commit(metadata, std::move(batch));
-    if (!version) continue;
-    const bool retained = co_await buckets.RetainAfterWrite(bucket, name.key, *version);
-    if (!retained) ThrowNoSuchBucket(name.bucket);
-    if (sequenced_put != nullptr) sequenced_put->RecordCommit();
-    co_return WrittenContent{std::move(record.content), native_key, *version};
   }
+  const ObjectWriteFunction commit = [&](std::string key, Batch batch) {
+    if (writer.IsBuffered()) {
+      writer.SetNativeKey(std::move(key));
+    } else if (key != writer.GetNativeKey()) {
+      ThrowNoSuchBucket(name.bucket);  // It was deleted and created again during the transfer.
+    } else if (!writer.CanCommit()) {
+      condition.IsEmpty() ? ThrowTooManyConflicts() : ThrowConcurrentWrite();
+    }
+    return writer.Commit(EncodeObjectRecord(record), std::move(batch));
+  };
+  const std::optional<Version> version = co_await CommitWrite(
+      storage, buckets, name, condition, BucketCatalog::WriteKind::kPut, writer.IsBuffered(), commit);
+  if (sequenced_put != nullptr) sequenced_put->RecordCommit();
+  co_return WrittenContent{std::move(record.content), writer.GetNativeKey(), version.value()};
 }
 
-Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket, std::string key,
-                    const WriteCondition& condition) {
-  const std::string native_key = bucket.GetObjectKey(key);
-  if (condition.IsEmpty()) {
-    co_await storage.Delete(native_key);
-    co_return;
-  }
-  for (int attempt = 0;; ++attempt) {
-    co_await storage.WaitBeforeAttempt(attempt);
-    const std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
-    const bool is_absent = !current || current->record.placeholder;
-    if (is_absent && KASKADE_PLANTED_BUG("s3_conditional_delete_of_absent_key")) co_return;
-    condition.Check(current);
-    if (is_absent) co_return;
-    const bool deleted = co_await storage.Delete(native_key, RequireVersion(current->version));
-    if (deleted) co_return;
-  }
+Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name, const WriteCondition& condition) {
+  const ObjectWriteFunction delete_key = [&](std::string key, Batch batch) {
+    return storage.DeleteBatch(std::move(key), std::move(batch));
+  };
+  co_await CommitWrite(storage, buckets, name, condition, BucketCatalog::WriteKind::kDelete, /*is_repeatable=*/true,
+                       delete_key);
 }
 
 }  // namespace kaskade::gateway

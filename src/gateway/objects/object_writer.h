@@ -62,10 +62,14 @@ class ContentWriter {
 
   // Reads and verifies all of `source`.
   Task<Content> Receive(const ContentSource& source);
-  // Yields nothing if a condition of `batch` does not hold.
-  Task<std::optional<Version>> Commit(Metadata metadata, Batch batch);
+  // Requires: CanCommit().
+  Task<WriteResult> Commit(Metadata metadata, Batch batch);
 
   bool IsBuffered() const { return upload_ == nullptr; }
+  bool CanCommit() const { return IsBuffered() || !was_sent_; }
+  const std::string& GetNativeKey() const { return native_key_; }
+  // Requires: IsBuffered().
+  void SetNativeKey(std::string native_key) { native_key_ = std::move(native_key); }
 
  private:
   Task<> WriteChunk(Bytes chunk);
@@ -79,16 +83,15 @@ class ContentWriter {
 
 // Checks `condition` against the current object, and returns a batch for that object's key whose conditions keep it
 // true.
-Task<Batch> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket,
-                              const std::string& key, const WriteCondition& condition);
+Task<Batch> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const Bucket& bucket, const std::string& key,
+                              const WriteCondition& condition);
 
 // With `sequenced_put`, `condition` must be empty, and the result of a superseded put has only its content.
 Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
                                  const ContentSource& source, std::vector<Field> headers,
                                  const WriteCondition& condition, PutSequencer::Put* sequenced_put = nullptr);
 
-// Succeeds if the key is absent, unless `condition.if_match` is set. `bucket` must have been read during this request.
-Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket, std::string key,
-                    const WriteCondition& condition);
+// Succeeds if the key is absent, unless `condition.if_match` is set.
+Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name, const WriteCondition& condition);
 
 }  // namespace kaskade::gateway

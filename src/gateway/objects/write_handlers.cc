@@ -1,6 +1,3 @@
-#include <map>
-#include <tuple>
-
 #include "base/instrumentation.h"
 #include "gateway/browser/form_upload.h"
 #include "gateway/handlers.h"
@@ -8,13 +5,15 @@
 #include "gateway/objects/copy_source.h"
 #include "gateway/request_options.h"
 #include "gateway/responses.h"
-#include "gateway/runtime/task_group.h"
+#include "gateway/runtime/request_scope.h"
 
 namespace kaskade::gateway {
 namespace {
 
 constexpr size_t kMaxDeletedKeyCount = 1000;
-constexpr Duration kGroupProbeTimeout = 200ms;
+// The coroutine frames and the native request of one running delete, apart from the copies of its key.
+constexpr size_t kMemorySizePerDelete = 6 << 10;
+constexpr size_t kCopiesPerKey = 8;
 
 WriteCondition ParseDeleteCondition(std::optional<std::string_view> etag, std::optional<std::string_view> size,
                                     std::optional<std::string_view> modified_time) {
@@ -29,48 +28,14 @@ WriteCondition ParseDeleteCondition(std::optional<std::string_view> etag, std::o
 }
 
 // `fields` are the children of an <Object> of DeleteObjects.
-Task<> DeleteListedObject(Context& context, const Bucket& bucket, const std::vector<Field>& fields) {
-  const std::string key(FindField(fields, "Key").value_or(""));
-  ValidateKey(key);
-  AuthorizeObject(*context.credential, bucket.name, key);
+Task<> DeleteListedObject(Context& context, const std::vector<Field>& fields) {
+  const ObjectName name{context.name.bucket, std::string(FindField(fields, "Key").value_or(""))};
+  ValidateKey(name.key);
+  AuthorizeObject(*context.credential, name.bucket, name.key);
   ValidateVersionId(FindField(fields, "VersionId"));
   const WriteCondition condition =
       ParseDeleteCondition(FindField(fields, "ETag"), FindField(fields, "Size"), FindField(fields, "LastModifiedTime"));
-  co_await DeleteObject(context.storage, context.buckets, bucket, key, condition);
-}
-
-// The objects of a DeleteObjects request that belong to one group.
-struct DeleteQueue {
-  // The lowest rank goes next. So a group that blocks its tasks gets none that another group lacks.
-  auto GetRank() const { return std::tuple(started_count == indexes.size(), running_count, !is_available); }
-
-  std::vector<size_t> indexes;
-  size_t started_count = 0;
-  size_t running_count = 0;
-  bool is_available = false;  // The group has answered a read.
-};
-
-// Maps groups to their indexes in `objects`. Objects that can all start at once share one queue.
-Task<std::map<uint32_t, DeleteQueue>> BuildDeleteQueues(Storage& storage, const Bucket& bucket,
-                                                        const std::vector<XmlElement>& objects) {
-  std::map<uint32_t, DeleteQueue> queues;
-  if (objects.size() <= kMaxConcurrency) {
-    for (size_t index = 0; index < objects.size(); ++index) queues[0].indexes.push_back(index);
-    co_return queues;
-  }
-  const auto probe_group = [&](size_t index) -> Task<> {
-    // A key that is too long gets its error later.
-    const std::string key =
-        bucket.GetObjectKey(FindField(objects[index].children, "Key").value_or("")).substr(0, kMaxKeySize);
-    const KeyLocation location = co_await storage.Locate(key);
-    DeleteQueue& queue = queues[location.group];
-    queue.indexes.push_back(index);
-    if (queue.indexes.size() > 1) co_return;
-    const auto reply = co_await RunWithTimeout(storage, storage.Head(key), kGroupProbeTimeout);
-    queue.is_available = reply.has_value();
-  };
-  co_await RunConcurrently(storage.GetExecutor(), objects.size(), probe_group);
-  co_return queues;
+  co_await DeleteObject(context.storage, context.buckets, name, condition);
 }
 
 void ValidateListedObject(const XmlElement& element) {
@@ -150,13 +115,12 @@ Task<HttpResponse> HandleDeleteObject(Context& context) {
   const WriteCondition condition =
       ParseDeleteCondition(request.FindHeader("if-match"), request.FindHeader("x-amz-if-match-size"),
                            request.FindHeader("x-amz-if-match-last-modified-time"));
-  const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
-  co_await DeleteObject(context.storage, context.buckets, bucket, context.name.key, condition);
+  co_await DeleteObject(context.storage, context.buckets, context.name, condition);
   co_return MakeEmptyResponse(204);
 }
 
 Task<HttpResponse> HandleDeleteObjects(Context& context) {
-  const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
+  co_await context.buckets.GetCurrent(context.name.bucket);
   const std::string document = co_await context.body.ReadDocument(context.storage.GetExecutor());
   std::vector<XmlElement> objects = ParseXml(document, "Delete");
   bool quiet = false;
@@ -169,26 +133,20 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
     throw S3Error(kMalformedXml, "<Delete> must list 1 to {} objects, not {}.", kMaxDeletedKeyCount, objects.size());
   }
 
+  co_await ReserveMemory(context.storage.GetExecutor(),
+                         (kCopiesPerKey * document.size()) + (kMemorySizePerDelete * objects.size()));
   std::vector<std::optional<S3Error>> errors(objects.size());
-  std::map<uint32_t, DeleteQueue> queues = co_await BuildDeleteQueues(context.storage, bucket, objects);
   RequestScope* scope = co_await CurrentScope();
-  // Each timeout of a blocked key frees a task for other keys, so their deletes would restart the timeout many times.
-  bool has_server_error = false;
-  const auto delete_next_object = [&](size_t /*call_index*/) -> Task<> {
-    DeleteQueue& queue =
-        std::ranges::min_element(queues, {}, [](const auto& entry) { return entry.second.GetRank(); })->second;
-    const size_t index = queue.indexes[queue.started_count++];
-    ++queue.running_count;
+  const auto delete_object = [&](size_t index) -> Task<> {
     try {
-      co_await DeleteListedObject(context, bucket, objects[index].children);
-      if (scope != nullptr && !has_server_error) scope->RecordProgress();
+      co_await DeleteListedObject(context, objects[index].children);
+      if (scope != nullptr) scope->RecordProgress();
     } catch (const S3Error& error) {
       errors[index] = error;
-      has_server_error |= error.code().http_status >= 500;
     }
-    --queue.running_count;
   };
-  co_await RunConcurrently(context.storage.GetExecutor(), objects.size(), delete_next_object);
+  // All start at once, so they share the nodes' syncs, and an unavailable group delays only its own keys.
+  co_await RunConcurrently(context.storage.GetExecutor(), objects.size(), delete_object, objects.size());
 
   XmlWriter xml("DeleteResult");
   for (size_t index = 0; index < objects.size(); ++index) {

@@ -26,10 +26,10 @@ class BatchTest : public testing::Test {
     cluster_.CommitEpoch([&](ClusterMap& map) { map.settings.SetVersion(version); });
   }
 
-  WriteRequest MakePut(const std::string& key, WriteBatch batch, std::string metadata = {}) {
+  WriteRequest MakePut(const std::string& key, const WriteBatch& batch, std::string metadata = {}) {
     WriteRequest request = cluster_.MakePut(key, "value");
     request.metadata = std::move(metadata);
-    request.batch = std::move(batch);
+    request.batch = batch;
     return request;
   }
 

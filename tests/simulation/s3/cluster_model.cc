@@ -128,9 +128,10 @@ void ClusterModel::StartWrite(uint32_t caller, Write write, Callback<Result<Vers
 bool ClusterModel::HasSpace(const Write& write, const Object* current) const {
   if (!write.data || !IsFull()) return true;
   const auto& [metadata, condition, batch] = write.options;
-  if (condition.kind == Condition::Kind::kNone || metadata.empty() || metadata.begin()->first != kReclaimMetadataName) {
+  if ((condition.kind == Condition::Kind::kNone && batch.conditions.empty()) ||
+      !metadata.contains(kReclaimMetadataName))
     return false;
-  }
+  if (IsGroupLocalKey(write.key)) return true;  // The fences of a few buckets fit the growth that any disk admits.
   if (!environment_.scenario.is_exhausted || !gateway::IsConditionTrue(condition, current)) return true;
   return write.data->empty() && current != nullptr &&
          CountMetadataBytes(metadata) <= CountMetadataBytes(current->info.metadata) + current->data.size();

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "gateway/buckets/bucket_fences.h"
+
 namespace kaskade::simulation::s3 {
 
 std::string Describe(const Request& request) {
@@ -37,6 +39,18 @@ std::string Describe(const Response& response) {
   if (!response.upload_id.empty()) text += " upload " + response.upload_id;
   for (const auto& [name, etag] : response.entries) text += fmt::format(" {}={:.6}", name, etag);
   return text;
+}
+
+std::string GetBucketName(uint32_t bucket) {
+  static const auto kNames = [] {
+    std::array<std::string, kMaxBucketCount> names;
+    for (size_t index = 0, suffix = 0; index < names.size(); ++suffix) {
+      names.at(index) = fmt::format("bucket-{}-{}", index, suffix);
+      if (gateway::BucketFences::GetSlot(names.at(index)) == 0) ++index;
+    }
+    return names;
+  }();
+  return kNames.at(bucket);
 }
 
 }  // namespace kaskade::simulation::s3

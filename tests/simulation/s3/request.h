@@ -44,7 +44,8 @@ enum class Action : uint8_t {
 
 // Objects are numbered across buckets.
 inline uint32_t GetBucketIndex(uint32_t object) { return object / kMaxKeysPerBucket; }
-inline std::string GetBucketName(uint32_t bucket) { return "bucket-" + std::to_string(bucket); }
+// All these buckets share one fence.
+std::string GetBucketName(uint32_t bucket);
 inline std::string GetKeyName(uint32_t object) { return "object-" + std::to_string(object); }
 
 struct Request {

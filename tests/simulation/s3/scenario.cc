@@ -65,6 +65,23 @@ void FocusOnRaces(Scenario& scenario, std::initializer_list<Action> actions) {
   scenario.crash_probability /= 4;
 }
 
+// Deletions that end early leave different fences in the groups, and gateways cache a bucket for many requests.
+void FocusOnFences(KeyedRandom& random, Scenario& scenario) {
+  using enum Action;
+  scenario.network_delay = 5ms;
+  scenario.gateway_count = random.DrawInteger(2, 4);
+  FocusOnRaces(scenario,
+               {kDeleteBucket, kDeleteBucket, kCreateBucket, kPutObject, kPutObject, kDeleteObject, kGetObject});
+  scenario.client_count = random.DrawInteger(2, 5);
+  scenario.request_count = 80;
+  scenario.objects = {0, 1};
+  if (random.DrawFlag(0.5)) scenario.objects = {0, kMaxKeysPerBucket};
+  scenario.long_delay_probability = random.DrawOneOf({0.02, 0.1});
+  scenario.failure_probability = random.DrawOneOf({0.0, 0.01});
+  scenario.loses_group = scenario.ends_full = false;
+  scenario.loses_group_under_load = random.DrawFlag(0.4);
+}
+
 void DrawUpgrade(KeyedRandom& random, Scenario& scenario) {
   using enum Action;
   scenario.released_request_count = random.DrawInteger(5, scenario.request_count * 3 / 4);
@@ -100,6 +117,7 @@ Scenario DrawScenario(uint32_t seed) {
     FocusOnRaces(scenario, {kCreateUpload, kCompleteUpload, kUploadPart, kListParts, kListParts, kPutObject, kPutObject,
                             kGetObject});
   }
+  if (KeyedRandom fork = random.Fork("fences"); fork.DrawFlag(0.1)) FocusOnFences(fork, scenario);
   if (KeyedRandom fork = random.Fork("upgrade"); fork.DrawFlag(0.3)) DrawUpgrade(fork, scenario);
   return scenario;
 }

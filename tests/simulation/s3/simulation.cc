@@ -22,7 +22,7 @@ constexpr int kSweepRoundCount = 8;
 // Returns true for the positions of the background jobs, the markers of converted uploads, the index of bucket names
 // and the tombstones of buckets.
 bool IsPermanentKey(std::string_view key) {
-  return key == gateway::kSweepKey || key == gateway::legacy::kConversionKey ||
+  return IsGroupLocalKey(key) || key == gateway::kSweepKey || key == gateway::legacy::kConversionKey ||
          key.starts_with(gateway::kRangeStatePrefix) || key.starts_with(gateway::kConversionMarkerPrefix) ||
          key.starts_with(gateway::kBucketIndexPrefix) || key.starts_with(gateway::kBucketTombstonePrefix);
 }

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "base/check.h"
 #include "base/clock.h"
@@ -80,15 +81,12 @@ class FakeClient final : public Client, public Executor, public FeedSource {
   void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) override {
     Write(key, done, [=, this]() -> Result<Version> {
       if (is_full && !IsAdmittedWhenFull(key, data, options)) return Status(StatusCode::kNoSpace, key);
-      return ApplyNativeWrite(objects, {key, data, options}, {term_, ++last_index_}, ReadClock().unix_us);
+      return ApplyWrite({key, data, options});
     });
   }
 
   void Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) override {
-    Write(key, done, [=, this] {
-      return ApplyNativeWrite(objects, {key, std::nullopt, {{}, condition, batch}}, {term_, ++last_index_},
-                              ReadClock().unix_us);
-    });
+    Write(key, done, [=, this] { return ApplyWrite({key, std::nullopt, {{}, condition, batch}}); });
   }
 
   void Get(std::string key, ByteRange range, Callback<Result<Object>> done) override {
@@ -96,7 +94,7 @@ class FakeClient final : public Client, public Executor, public FeedSource {
     if (is_unavailable(key)) return FailAfterTimeout([=] { done(Status(StatusCode::kUnavailable, key)); });
     AddStep([=, this] {
       if (DrawFailure()) return done(Status(StatusCode::kUnavailable, key));
-      const auto found = objects.find(GetStoredKey(key));
+      const auto found = objects.find(GetStoredKey(AddRangeToName(key)));
       if (found == objects.end()) return done(Status(StatusCode::kNotFound, key));
       const Bytes& data = found->second.data;
       const size_t offset = std::min(range.offset, data.size());
@@ -131,7 +129,9 @@ class FakeClient final : public Client, public Executor, public FeedSource {
   }
 
   void Locate(std::string key, Callback<Result<KeyLocation>> done) override {
-    AddStep([=, this] { done(KeyLocation{0, lineages_[GetKeyHash(key)], UINT64_MAX, true}); });
+    AddStep([=, this] {
+      done(KeyLocation{0, lineages_[GetKeyHash(key)], *last_hashes.lower_bound(GetKeyHash(key)), true});
+    });
   }
 
   // One group has all keys.
@@ -161,6 +161,8 @@ class FakeClient final : public Client, public Executor, public FeedSource {
   }
 
   NativeObjects objects;
+  // The ends of the hash ranges that Locate reports. Each has its own group-local keys.
+  std::set<uint64_t> last_hashes = {UINT64_MAX};
   // The fraction of requests that fail. A failed write is reported as unknown, and may be applied much later.
   double failure_rate = 0;
   bool applies_failed_writes = true;
@@ -214,9 +216,22 @@ class FakeClient final : public Client, public Executor, public FeedSource {
 
   void FailAfterTimeout(std::function<void()> fail) { Schedule(ReadClock().now + kTimeout, std::move(fail)); }
 
+  std::string AddRangeToName(std::string key) const {
+    if (IsGroupLocalKey(key))
+      key.insert(key.size() - kKeyHashSize, std::to_string(*last_hashes.lower_bound(GetKeyHash(key))));
+    return key;
+  }
+
+  Result<Version> ApplyWrite(NativeWrite write) {
+    write.key = AddRangeToName(write.key);
+    for (KeyCondition& condition : write.options.batch.conditions) condition.key = AddRangeToName(condition.key);
+    return ApplyNativeWrite(objects, write, {term_, ++last_index_}, ReadClock().unix_us);
+  }
+
   bool IsAdmittedWhenFull(const std::string& key, const Bytes& data, const PutOptions& options) const {
-    if (options.condition.kind == Condition::Kind::kNone || !options.metadata.contains(kReclaimMetadataName))
-      return false;
+    const bool is_conditional = options.condition.kind != Condition::Kind::kNone || !options.batch.conditions.empty();
+    if (!is_conditional || !options.metadata.contains(kReclaimMetadataName)) return false;
+    if (IsGroupLocalKey(key)) return true;  // The fences of a few buckets fit the growth that any disk admits.
     if (!IsConditionTrue(options.condition, FindObject(objects, key))) return true;
     const auto count_bytes = [](const Metadata& metadata) {
       size_t size = 0;

@@ -197,7 +197,7 @@ class ReleasedGateway {
       if (!current || current->version != info->version) co_return std::nullopt;
     }
     if (info && !IsPlaceholder(*info)) {
-      const bool retained = co_await buckets_.Retain(record.bucket);
+      const std::optional<Bucket> retained = co_await buckets_.Retain(record.bucket);
       if (!retained) ThrowNoSuchBucket(record.bucket.name);
     }
     condition.Check(info ? std::optional(StoredObject::Decode(*info)) : std::nullopt);
@@ -261,7 +261,7 @@ class ReleasedGateway {
       version = co_await storage_.Put(key, upload.payload, metadata, RequireVersion(version));
       if (!version) co_return false;
     }
-    const bool retained = co_await buckets_.Retain(record.bucket);
+    const std::optional<Bucket> retained = co_await buckets_.Retain(record.bucket);
     if (!retained) co_return co_await Release(upload);
     record.phase = UploadPhase::kCompleted;
     const bool is_committed = co_await Write(upload);

@@ -72,8 +72,7 @@ class TestGateway {
   }
 
   Task<> Delete(WriteCondition condition = WriteCondition()) {
-    const Bucket bucket = co_await buckets.GetCurrent(name_.bucket);
-    co_await DeleteObject(storage, buckets, bucket, name_.key, condition);
+    co_await DeleteObject(storage, buckets, name_, condition);
   }
 
   Task<> WritePart(std::string upload_id, uint32_t number, std::string data) {

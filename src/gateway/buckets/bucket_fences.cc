@@ -1,0 +1,118 @@
+#include "gateway/buckets/bucket_fences.h"
+
+#include <fmt/compile.h>
+
+#include <charconv>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/instrumentation.h"
+#include "gateway/layout.h"
+#include "gateway/runtime/request_scope.h"
+
+namespace kaskade::gateway {
+namespace {
+
+constexpr size_t kMaxConcurrentWriteCount = 1024;
+constexpr size_t kDigitCount = 16;
+
+std::string MakeFenceKey(std::string_view bucket_name, uint64_t hash) {
+  return MakeGroupLocalKey(fmt::format(FMT_COMPILE("{}{}"), kFenceNamePrefix, BucketFences::GetSlot(bucket_name)),
+                           hash);
+}
+
+// Tags sort like their values, and have one size, so that a full disk admits their replacement.
+std::string FormatTag(FenceValue value) {
+  return fmt::format(FMT_COMPILE("{:016x}{:016x}"), value.lineage, value.count);
+}
+
+FenceValue ParseTag(const ObjectInfo& fence) {
+  const auto entry = fence.metadata.find(kTagMetadataName);
+  const std::string tag = entry != fence.metadata.end() ? entry->second : std::string();
+  FenceValue value;
+  if (tag.size() == 2 * kDigitCount) {
+    std::from_chars(tag.data(), tag.data() + kDigitCount, value.lineage, 16);
+    std::from_chars(tag.data() + kDigitCount, tag.data() + tag.size(), value.count, 16);
+  }
+  if (FormatTag(value) != tag) throw S3Error(kInternalError, "The bucket fence {:?} has a malformed tag.", fence.key);
+  return value;
+}
+
+}  // namespace
+
+size_t BucketFences::GetSlot(std::string_view bucket_name) { return HashKey(bucket_name) % kSlotCount; }
+
+KnownFence BucketFences::GetKnown(std::string_view bucket_name) const {
+  const auto value = values_.find(GetSlot(bucket_name));
+  return {value != values_.end() ? value->second : FenceValue(), lineage_};
+}
+
+KeyCondition BucketFences::RequireAtMost(std::string_view bucket_name, uint64_t hash, FenceValue value) {
+  return {.key = MakeFenceKey(bucket_name, hash),
+          .kind = KeyCondition::Kind::kTagAtMost,
+          .tag = FormatTag(value),
+          .or_absent = true};
+}
+
+Task<FenceValue> BucketFences::ReadFence(std::string bucket_name, uint64_t hash) {
+  const std::optional<ObjectInfo> fence = co_await storage_.Head(MakeFenceKey(bucket_name, hash));
+  const FenceValue value = fence ? ParseTag(*fence) : FenceValue();
+  FenceValue& known_value = values_[GetSlot(bucket_name)];
+  known_value = std::max(known_value, value);
+  co_return value;
+}
+
+Task<uint64_t> BucketFences::ReadLineage(uint64_t hash) {
+  const KeyLocation location = co_await storage_.Locate(MakeRoutedKey({}, hash));
+  lineage_ = std::max(lineage_, location.lineage);
+  co_return location.lineage;
+}
+
+// After one whole pass this gateway knows every earlier value, so a higher one in the next pass is of a later call.
+Task<> BucketFences::Raise(std::string bucket_name) {
+  co_await ReadFence(bucket_name, 0);  // All groups usually agree, and then one pass suffices.
+  bool knows_all_values = KASKADE_PLANTED_BUG("s3_fence_trusts_one_group");
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    const PassResult result = co_await RunPass(bucket_name);
+    if (result == PassResult::kMapChanged) continue;
+    if (result == PassResult::kRaisedAll || std::exchange(knows_all_values, true)) co_return;
+    KASKADE_COVER("s3_fence_needs_a_second_pass");
+  }
+  ThrowTooManyConflicts();
+}
+
+Task<BucketFences::PassResult> BucketFences::RunPass(const std::string& bucket_name) {
+  std::vector<uint64_t> first_hashes = {0};  // Of each group, followed by 0.
+  do {
+    const KeyLocation location = co_await storage_.Locate(MakeRoutedKey({}, first_hashes.back()));
+    lineage_ = std::max(lineage_, location.lineage);
+    first_hashes.push_back(location.last_hash + 1);
+  } while (first_hashes.back() != 0);
+  const uint64_t lineage = lineage_;
+  const FenceValue previous =
+      std::max(GetKnown(bucket_name).value, {KASKADE_PLANTED_BUG("s3_fence_without_lineage") ? 0 : lineage, 0});
+  const Metadata metadata = AddReclaimEntry({{kTagMetadataName, FormatTag({previous.lineage, previous.count + 1})}});
+
+  PassResult result = PassResult::kRaisedAll;
+  RequestScope* scope = co_await CurrentScope();
+  const auto raise_group = [&](size_t index) -> Task<> {
+    const uint64_t hash = first_hashes[index];
+    const std::string key = MakeFenceKey(bucket_name, hash);
+    Batch batch;
+    batch.conditions.push_back(RequireAtMost(bucket_name, hash, previous));
+    const WriteResult write = co_await storage_.PutBatch(key, Bytes(), metadata, std::move(batch));
+    if (!write.version) {
+      co_await ReadFence(bucket_name, hash);
+      result = std::max(result, PassResult::kFoundHigher);
+    }
+    // A split before the write leaves a group without the fence, and a loss may have taken the highest value.
+    const KeyLocation location = co_await storage_.Locate(key);
+    if (location.last_hash + 1 != first_hashes[index + 1] || location.lineage > lineage)
+      result = PassResult::kMapChanged;
+    if (scope != nullptr) scope->RecordProgress();
+  };
+  co_await RunConcurrently(storage_.GetExecutor(), first_hashes.size() - 1, raise_group, kMaxConcurrentWriteCount);
+  co_return result;
+}
+
+}  // namespace kaskade::gateway
