@@ -128,6 +128,8 @@ bug, named after its symptom.
 - [Gateway: cancellation, one timeout, and slots for waiting requests](s3-cancellation.md)
 - [What the gateway accepts](s3-compatibility.md)
 - [A completion that takes effect once](s3-completion.md)
+- [The change feed: polls that name a token](change-feed.md)
+- [Delayed cursors, and lifecycle rules on them](delayed-cursors.md)
 - [Garbage records in place of a sweep](s3-garbage-records.md)
 - [The gateway's memory budget](s3-memory.md)
 - [Multipart uploads on compare-and-swap](s3-multipart.md)

@@ -38,6 +38,9 @@ Task<HttpResponse> HandleDeleteBucketPolicy(Context& context);
 Task<HttpResponse> HandleGetBucketCors(Context& context);
 Task<HttpResponse> HandlePutBucketCors(Context& context);
 Task<HttpResponse> HandleDeleteBucketCors(Context& context);
+Task<HttpResponse> HandleGetBucketLifecycle(Context& context);
+Task<HttpResponse> HandlePutBucketLifecycle(Context& context);
+Task<HttpResponse> HandleDeleteBucketLifecycle(Context& context);
 Task<HttpResponse> HandlePreflight(Context& context);
 
 // list_handlers.cc

@@ -95,6 +95,7 @@ struct DocumentRecord {
 // The names of a bucket's documents.
 inline constexpr std::string_view kPolicyDocument = "policy";
 inline constexpr std::string_view kCorsDocument = "cors";
+inline constexpr std::string_view kLifecycleDocument = "lifecycle";
 
 struct Checksum {
   Algorithm algorithm = Algorithm::kNone;

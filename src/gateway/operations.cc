@@ -65,6 +65,10 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"PutBucketCors", "PUT", kBucket, Access::kAllBuckets, "cors", "", HandlePutBucketCors, {},
      {kChecksum, "x-amz-trailer"}, Body::kRead},
     {"DeleteBucketCors", "DELETE", kBucket, Access::kAllBuckets, "cors", "", HandleDeleteBucketCors},
+    {"GetBucketLifecycleConfiguration", "GET", kBucket, Access::kWholeBucket, "lifecycle", "", HandleGetBucketLifecycle},
+    {"PutBucketLifecycleConfiguration", "PUT", kBucket, Access::kAllBuckets, "lifecycle", "", HandlePutBucketLifecycle, {},
+     {kChecksum, "x-amz-trailer x-amz-transition-default-minimum-object-size"}, Body::kRead},
+    {"DeleteBucketLifecycle", "DELETE", kBucket, Access::kAllBuckets, "lifecycle", "", HandleDeleteBucketLifecycle},
     {"GetBucketLocation", "GET", kBucket, Access::kBucketPart, "location", "", HandleGetBucketLocation},
     {"GetBucketVersioning", "GET", kBucket, Access::kBucketPart, "versioning", "", HandleGetBucketVersioning},
     {"ListMultipartUploads", "GET", kBucket, Access::kPrefix, "uploads", "", HandleListMultipartUploads,
@@ -112,7 +116,7 @@ constexpr std::string_view kCreationHeaders =
 
 // Names that mean something in the S3 API without being in kOperations, in lowercase.
 constexpr std::string_view kOtherParameters =
-    "abac accelerate acl analytics annotation* encryption intelligent-tiering inventory legal-hold lifecycle "
+    "abac accelerate acl analytics annotation* encryption intelligent-tiering inventory legal-hold "
     "logging max-annotation-results max-directory-buckets metadataconfiguration metadataannotationtable "
     "metadatainventorytable metadatajournaltable metadatatable metrics notification object-lock ownershipcontrols "
     "policystatus publicaccessblock renameobject replication requestpayment restore retention select select-type "

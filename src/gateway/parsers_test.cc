@@ -184,7 +184,7 @@ TEST(OperationsTest, RefusesWhatItWouldOtherwiseIgnore) {
   for (const char* name : {"x-amz-server-side-encryption", "x-amz-tagging", "content-range", "if-unmodified-since"}) {
     EXPECT_EQ(RouteRequest("PUT", "/b/k", {{name, "x"}}), "NotImplemented") << name;
   }
-  EXPECT_EQ(RouteRequest("DELETE", "/b?lifecycle"), "NotImplemented");
+  EXPECT_EQ(RouteRequest("DELETE", "/b?replication"), "NotImplemented");
   EXPECT_EQ(RouteRequest("DELETE", "/b/k?tagging"), "NotImplemented");
 }
 

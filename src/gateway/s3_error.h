@@ -52,6 +52,7 @@ inline constexpr ErrorCode kNoSuchBucket{404, "NoSuchBucket"};
 inline constexpr ErrorCode kNoSuchBucketPolicy{404, "NoSuchBucketPolicy"};
 inline constexpr ErrorCode kNoSuchCorsConfiguration{404, "NoSuchCORSConfiguration"};
 inline constexpr ErrorCode kNoSuchKey{404, "NoSuchKey"};
+inline constexpr ErrorCode kNoSuchLifecycleConfiguration{404, "NoSuchLifecycleConfiguration"};
 inline constexpr ErrorCode kNoSuchUpload{404, "NoSuchUpload"};
 inline constexpr ErrorCode kMethodNotAllowed{405, "MethodNotAllowed"};
 inline constexpr ErrorCode kBucketAlreadyOwnedByYou{409, "BucketAlreadyOwnedByYou"};

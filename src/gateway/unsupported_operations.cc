@@ -26,7 +26,6 @@ constexpr auto kBucketSubresources = std::to_array<Subresource>({
      "DeleteBucketIntelligentTieringConfiguration", "ListBucketIntelligentTieringConfigurations"},
     {"inventory", "GetBucketInventoryConfiguration", "PutBucketInventoryConfiguration",
      "DeleteBucketInventoryConfiguration", "ListBucketInventoryConfigurations"},
-    {"lifecycle", "GetBucketLifecycleConfiguration", "PutBucketLifecycleConfiguration", "DeleteBucketLifecycle"},
     {"logging", "GetBucketLogging", "PutBucketLogging"},
     {"metrics", "GetBucketMetricsConfiguration", "PutBucketMetricsConfiguration", "DeleteBucketMetricsConfiguration",
      "ListBucketMetricsConfigurations"},

@@ -51,6 +51,34 @@ std::string GetText(pugi::xml_node element) {
   return text;
 }
 
+pugi::xml_node LoadRoot(pugi::xml_document& tree, std::string_view document, std::string_view root_name) {
+  if (document.find('\0') != std::string_view::npos || !IsValidUtf8(document)) {
+    throw S3Error(kMalformedXml, "The XML is not UTF-8 text.");
+  }
+  if (std::ranges::count(document, '<') > kMaxTagCount) {
+    throw S3Error(kMalformedXml, "The XML has more than {} tags.", kMaxTagCount);
+  }
+  const pugi::xml_parse_result result = tree.load_buffer(
+      document.data(), document.size(),
+      pugi::parse_cdata | pugi::parse_eol | pugi::parse_ws_pcdata | pugi::parse_doctype, pugi::encoding_utf8);
+  if (!result)
+    throw S3Error(kMalformedXml, "The XML is malformed at byte {}: {}.", result.offset, result.description());
+  const pugi::xml_node root = tree.first_child();
+  if (root.type() != pugi::node_element || root.name() != root_name || !root.next_sibling().empty()) {
+    throw S3Error(kMalformedXml, "The XML must consist of one <{}> element, without a DOCTYPE.", root_name);
+  }
+  return root;
+}
+
+XmlNode ConvertElement(pugi::xml_node element, int remaining_depth) {
+  if (remaining_depth == 0) throw S3Error(kMalformedXml, "The element <{}> is nested too deeply.", element.name());
+  XmlNode node{element.name(), GetText(element)};
+  for (const pugi::xml_node child : element.children()) {
+    if (child.type() == pugi::node_element) node.children.push_back(ConvertElement(child, remaining_depth - 1));
+  }
+  return node;
+}
+
 }  // namespace
 
 XmlWriter::XmlWriter(std::string_view root_name) : open_names_{root_name} {
@@ -96,22 +124,8 @@ HttpResponse XmlWriter::Finish() {
 }
 
 std::vector<XmlElement> ParseXml(std::string_view document, std::string_view root_name) {
-  if (document.find('\0') != std::string_view::npos || !IsValidUtf8(document)) {
-    throw S3Error(kMalformedXml, "The XML is not UTF-8 text.");
-  }
-  if (std::ranges::count(document, '<') > kMaxTagCount) {
-    throw S3Error(kMalformedXml, "The XML has more than {} tags.", kMaxTagCount);
-  }
   pugi::xml_document tree;
-  const pugi::xml_parse_result result = tree.load_buffer(
-      document.data(), document.size(),
-      pugi::parse_cdata | pugi::parse_eol | pugi::parse_ws_pcdata | pugi::parse_doctype, pugi::encoding_utf8);
-  if (!result)
-    throw S3Error(kMalformedXml, "The XML is malformed at byte {}: {}.", result.offset, result.description());
-  const pugi::xml_node root = tree.first_child();
-  if (root.type() != pugi::node_element || root.name() != root_name || !root.next_sibling().empty()) {
-    throw S3Error(kMalformedXml, "The XML must consist of one <{}> element, without a DOCTYPE.", root_name);
-  }
+  const pugi::xml_node root = LoadRoot(tree, document, root_name);
   std::vector<XmlElement> elements;
   for (const pugi::xml_node node : root.children()) {
     if (node.type() != pugi::node_element) continue;
@@ -125,6 +139,11 @@ std::vector<XmlElement> ParseXml(std::string_view document, std::string_view roo
     }
   }
   return elements;
+}
+
+XmlNode ParseXmlTree(std::string_view document, std::string_view root_name) {
+  pugi::xml_document tree;
+  return ConvertElement(LoadRoot(tree, document, root_name), /*remaining_depth=*/6);
 }
 
 }  // namespace kaskade::gateway

@@ -33,7 +33,7 @@ class XmlWriter {
   std::vector<std::string_view> open_names_;
 };
 
-// A child of the root of a request document. S3's request documents are no deeper than this.
+// A child of the root of a request document. Most of S3's request documents are no deeper than this.
 struct XmlElement {
   std::string name;
   std::string text;
@@ -43,5 +43,14 @@ struct XmlElement {
 // Returns the children of the root, which must be called `root_name`. Throws MalformedXML. Expands only the five
 // predefined entities and character references.
 std::vector<XmlElement> ParseXml(std::string_view document, std::string_view root_name);
+
+struct XmlNode {
+  std::string name;
+  std::string text;
+  std::vector<XmlNode> children;
+};
+
+// Like ParseXml, for a document with up to 6 levels of elements. Returns the root.
+XmlNode ParseXmlTree(std::string_view document, std::string_view root_name);
 
 }  // namespace kaskade::gateway

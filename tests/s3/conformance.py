@@ -16,13 +16,15 @@ from pathlib import Path
 from typing import Optional
 
 from cluster.harness import Cluster
-from s3.endpoint import Endpoint
+from s3.endpoint import Endpoint, run_gateway
 
 TEST_FILES = ["s3tests/functional/test_s3.py", "s3tests/functional/test_headers.py"]
+DAY_S = 10  # The default of the suite's lc_debug_interval.
 OTHER_FEATURES = {
     "bucket logging": r"bucket_logging|_logging_",
     "encryption": r"(?i)encryption|SSECustomer|sse_",
-    "lifecycle and storage classes": r"lifecycle|storage_class|restore_object",
+    "storage classes": r"storage_class|restore_object|Transition",
+    "other lifecycle features": r"'Date'|'Tag'|Noncurrent|ExpiredObjectDeleteMarker|x-amz-expiration",
     "object lock": r"ObjectLock|object_lock",
     "policies other than public reads": r"_(?:bucket|user|role)_policy|public_access_block",
     "versioning": r"(?i)versioning",
@@ -77,7 +79,8 @@ def main(checkout: str, python: str, *pytest_arguments: str) -> int:
         command = [python, "-m", "pytest", "-q", *pytest_arguments, *(test for test in features if not features[test])]
         environment = {**endpoint.get_environment(), "S3TEST_CONF": str(config_path)}
         environment["BOTO_DISABLE_CRT"] = "true"  # That signer fails on the headers that some tests change.
-        return subprocess.run(command, cwd=checkout, env=environment).returncode
+        with run_gateway(cluster, f"--lifecycle-day-s={DAY_S}", "--sweep-interval-s=1"):
+            return subprocess.run(command, cwd=checkout, env=environment).returncode
 
 
 if __name__ == "__main__":

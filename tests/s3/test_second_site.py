@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster.harness import TIMEOUT_S, wait_until
-from s3.endpoint import Endpoint
+from s3.endpoint import Endpoint, generate_bytes, start_upload
 
 MIRROR = Path(__file__).parents[2] / "examples" / "mirror_bucket.py"
 BUCKET = "clips"
@@ -54,6 +54,21 @@ def run_mirror(source, endpoint, bucket, tmp_path):
         return [json.loads(line)["change"] for line in lines.stdout.splitlines()], result.stdout
 
     return run_once
+
+
+def test_changes_have_s3_names_and_a_multipart_object_is_one(s3_cluster, s3, bucket):
+    s3_cluster.put_object("native", b"1")
+    _, completion = start_upload(s3, bucket, "large", [generate_bytes(5 << 20), b"end"])
+    etag = s3.complete_multipart_upload(**completion)["ETag"]
+    start_upload(s3, bucket, "unfinished", [b"part"])
+    s3.put_object(Bucket=bucket, Key="small", Body=b"1")
+    lines = s3_cluster.run("changes", "--json", f"s3://{bucket}/l").stdout.splitlines()
+    assert [(change["key"], change["size"], change["etag"]) for change in map(json.loads, lines)] == [
+        ("large", (5 << 20) + 3, etag)
+    ]
+    lines = s3_cluster.run("changes").stdout.decode().splitlines()
+    assert {"put native", f"put s3://{bucket}/large", f"put s3://{bucket}/small"} <= set(lines)
+    assert [line for line in lines if ".s3/" in line or "unfinished" in line] == []
 
 
 def test_copy_follows_writes_and_deletes_what_it_missed(source, run_mirror, s3, bucket, tmp_path):

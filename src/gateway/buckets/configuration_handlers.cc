@@ -1,5 +1,6 @@
 #include "gateway/buckets/bucket_documents.h"
 #include "gateway/handlers.h"
+#include "gateway/lifecycle/lifecycle_configuration.h"
 #include "gateway/responses.h"
 
 namespace kaskade::gateway {
@@ -53,6 +54,23 @@ Task<HttpResponse> HandlePutBucketCors(Context& context) {
 
 Task<HttpResponse> HandleDeleteBucketCors(Context& context) {
   return WriteBucketDocument(context, kCorsDocument, "", 204);
+}
+
+Task<HttpResponse> HandleGetBucketLifecycle(Context& context) {
+  const std::string text = co_await ReadBucketDocument(context, kLifecycleDocument, kNoSuchLifecycleConfiguration);
+  co_return LifecycleConfiguration::ParseDocument(text).Format();
+}
+
+Task<HttpResponse> HandlePutBucketLifecycle(Context& context) {
+  Executor& executor = context.storage.GetExecutor();
+  const std::string text = co_await context.body.ReadDocument(executor);
+  const std::string revision = executor.GenerateRandomHex(LifecycleConfiguration::kRevisionSize / 2);
+  const std::string document = LifecycleConfiguration::Parse(text, revision).FormatDocument();
+  co_return co_await WriteBucketDocument(context, kLifecycleDocument, document, 200);
+}
+
+Task<HttpResponse> HandleDeleteBucketLifecycle(Context& context) {
+  return WriteBucketDocument(context, kLifecycleDocument, "", 204);
 }
 
 Task<HttpResponse> HandlePreflight(Context& context) {

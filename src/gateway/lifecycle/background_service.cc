@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "client/library/client_loop.h"
-#include "gateway/multipart/garbage_collector.h"
+#include "gateway/lifecycle/bucket_lifecycle.h"
 
 namespace kaskade::gateway {
 
@@ -13,7 +13,9 @@ BackgroundService::BackgroundService(Client& client, const SweepOptions& sweep_o
       storage_(client, executor_),
       sweeper_(storage_, sweep_options),
       conversion_(storage_, sweep_options.reader_grace_period),
-      cursors_(storage_, GetFeedSource(client), cursor_options, [this] { return LoadRules(); }) {}
+      cursors_(storage_, GetFeedSource(client), cursor_options, [this, day_length = cursor_options.day_length] {
+        return LoadDelayedRules(storage_, buckets_, sweep_options_, day_length);
+      }) {}
 
 void BackgroundService::Start() {
   for (const Job job : {Job::kSweeper, Job::kConversion, Job::kCursors}) SchedulePass(job, Duration::zero());
@@ -69,11 +71,6 @@ Task<bool> BackgroundService::RunJob(Job job) {
   Task<> pass = job == Job::kSweeper ? sweeper_.RunPassIfDue() : conversion_.RunIfDue();
   co_await pass;
   co_return false;
-}
-
-Task<DelayedRules> BackgroundService::LoadRules() {
-  DelayedRules rules{MakeUploadRules(storage_, sweep_options_.reader_grace_period, sweep_options_.upload_lifetime)};
-  co_return rules;
 }
 
 }  // namespace kaskade::gateway

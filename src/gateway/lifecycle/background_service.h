@@ -30,12 +30,12 @@ class BackgroundService final {
   Task<> RunPass(Job job);
   // Returns whether work is left.
   Task<bool> RunJob(Job job);
-  Task<DelayedRules> LoadRules();
 
   const SweepOptions sweep_options_;
   const std::shared_ptr<RequestScope> scope_ = std::make_shared<RequestScope>();
   LoopExecutor executor_;
   Storage storage_;
+  BucketCatalog buckets_{storage_};
   BucketSweeper sweeper_;
   legacy::ConversionPass conversion_;
   DelayedCursors cursors_;

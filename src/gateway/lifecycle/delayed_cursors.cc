@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/instrumentation.h"
 #include "base/log.h"
 #include "client/object_codec.h"
 #include "gateway/runtime/completion.h"
@@ -173,7 +174,8 @@ std::vector<DelayedCursors::CursorRun> DelayedCursors::PlanCursors(const RangeSt
   std::vector<CursorRun> runs;
   for (size_t index = 0; index < state.cursors.size(); ++index) {
     const RangeState::Cursor& cursor = state.cursors[index];
-    const std::optional<size_t> checkpoint = state.FindCheckpoint(cursor.age_us);
+    const std::optional<size_t> checkpoint =
+        state.FindCheckpoint(KASKADE_PLANTED_BUG("s3_expiry_trusts_wall_clocks") ? 0 : cursor.age_us);
     if (!checkpoint) continue;
     CursorRun run{.cursor_index = index, .checkpoint_index = *checkpoint, .age_us = cursor.age_us};
     size_t known_count = 0;

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "base/config/config.h"
 #include "base/log.h"
 #include "cli/command.h"
 #include "gateway/auth/credentials.h"
@@ -44,6 +45,14 @@ Status ServeS3(const CommandLine& command_line, gateway::GatewayOptions options)
   options.credentials_file = *GetCredentialsPath(command_line, options.credentials_file);
   options.config_path = *config_path;
   options.cursors.interval = options.sweep.interval;
+  if (options.cursors.day_length != gateway::DelayedCursorOptions().day_length) {
+    const Result<Config> config = LoadConfig(*config_path);
+    if (!config.ok()) return config.status();
+    if (!config->injection) {
+      return {StatusCode::kInvalidArgument,
+              "--lifecycle-day-s deletes objects early, and so needs the table [injection] in the configuration"};
+    }
+  }
   SetUpLogging("gateway");
   return gateway::RunGateway(options);
 }
@@ -85,6 +94,12 @@ void AddServeCommand(CommandLine& command_line) {
                    "Keep the parts of a replaced or deleted object this long, for downloads in progress");
   AddSecondsOption(command, "--sweep-interval-s", options->sweep.interval,
                    "Time between passes of collection and expiry");
+  command
+      .add_option_function<int64_t>(
+          "--lifecycle-day-s",
+          [options](int64_t seconds) { options->cursors.day_length = std::chrono::seconds(seconds); },
+          "For tests: the length of a day in lifecycle rules; needs [injection] in the configuration")
+      ->check(CLI::Range(1, 86'400));
   command
       .add_option("--lifecycle-rate", options->cursors.max_cost_per_s,
                   "The most objects and parts that this gateway expires or collects each second")

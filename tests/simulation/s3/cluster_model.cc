@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "gateway/layout.h"
 #include "support/gateway/feed_model.h"
 
 namespace kaskade::simulation::s3 {
@@ -150,6 +151,10 @@ Result<Version> ClusterModel::ApplyWrite(uint32_t caller, const Write& write) {
                 DescribeResult(result));
   for (const SideRecord& record : write.options.batch.side_records) {
     if (result.ok()) KASKADE_TRACE(environment_, "       and {} {:?}", record.is_delete ? "DELETE" : "PUT", record.key);
+  }
+  if (result.ok() && write.key.starts_with(gateway::kObjectPrefix)) {
+    if (write.is_expiry) handle_expiry(write.key, write_times_.at(write.key));
+    write_times_[write.key] = environment_.GetTime();
   }
   return result;
 }

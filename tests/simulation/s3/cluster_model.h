@@ -56,7 +56,9 @@ class ClusterModel {
 
   std::vector<Group> groups;
   Observer* observer = nullptr;  // Must be set.
-  TimePoint full_end;            // Until then the disks are full.
+  // Runs after a lifecycle rule has deleted the object at `key`, which was written at `write_time`.
+  std::function<void(const std::string& key, TimePoint write_time)> handle_expiry;
+  TimePoint full_end;  // Until then the disks are full.
 
  private:
   Group& GetGroup(const std::string& key) { return groups[Locate(key).group]; }
@@ -68,6 +70,7 @@ class ClusterModel {
   void SendReply(Callback<Result<T>> done, Result<T> result);
 
   Environment& environment_;
+  std::map<std::string, TimePoint> write_times_;  // Of the objects, by key.
   uint64_t last_term_ = 1;
   size_t pending_write_count_ = 0;
 };

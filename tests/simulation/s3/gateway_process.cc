@@ -3,6 +3,7 @@
 #include "base/cancellation.h"
 #include "base/instrumentation.h"
 #include "base/text.h"
+#include "gateway/lifecycle/bucket_lifecycle.h"
 #include "gateway/multipart/garbage_collector.h"
 #include "simulation/s3/history.h"
 #include "simulation/s3/http_codec.h"
@@ -111,7 +112,18 @@ Task<> GatewayProcess::RunSweep() {
 
 Task<gateway::DelayedRules> GatewayProcess::LoadRules() {
   const gateway::SweepOptions& options = environment_.scenario.sweep;
-  gateway::DelayedRules rules{MakeUploadRules(storage_, options.reader_grace_period, options.upload_lifetime)};
+  const Duration day_length = environment_.scenario.day_length;
+  if (day_length == Duration::zero()) {
+    co_return gateway::DelayedRules{MakeUploadRules(storage_, options.reader_grace_period, options.upload_lifetime)};
+  }
+  gateway::DelayedRules rules = co_await LoadDelayedRules(storage_, buckets_, options, day_length);
+  for (gateway::DelayedRule& rule : rules.rules) {
+    rule.action = [this, action = std::move(rule.action)](ObjectInfo info) {
+      Task<> task = action(std::move(info));
+      task.SetScope(action_scope_.get());
+      return task;
+    };
+  }
   co_return rules;
 }
 
@@ -213,7 +225,9 @@ void GatewayProcess::Put(std::string key, Bytes data, PutOptions options, Callba
 }
 
 void GatewayProcess::Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) {
-  StartWrite({std::move(key), std::nullopt, {.condition = condition, .batch = std::move(batch)}}, std::move(done));
+  const bool is_expiry = CancellationScope::GetActive() == action_scope_;
+  StartWrite({std::move(key), std::nullopt, {.condition = condition, .batch = std::move(batch)}, is_expiry},
+             std::move(done));
 }
 
 void GatewayProcess::Get(std::string key, ByteRange range, Callback<Result<Object>> done) {

@@ -41,6 +41,18 @@ UnsignedRequest EncodeDeleteObjects(const Request& request) {
   return {"POST", GetBucketPath(request.object), "delete=", body, {{"content-md5", digest}}};
 }
 
+UnsignedRequest EncodeLifecycle(const Request& request) {
+  if (request.day_count == 0) return {"DELETE", GetBucketPath(request.object), "lifecycle="};
+  const std::string abort = fmt::format(
+      "<AbortIncompleteMultipartUpload><DaysAfterInitiation>{}</DaysAfterInitiation></AbortIncompleteMultipartUpload>",
+      request.day_count);
+  return {"PUT", GetBucketPath(request.object), "lifecycle=",
+          fmt::format("<LifecycleConfiguration><Rule><Status>Enabled</Status><Prefix>{}</Prefix>"
+                      "<Expiration><Days>{}</Days></Expiration>{}</Rule></LifecycleConfiguration>",
+                      request.covers_bucket ? "" : GetKeyName(request.object), request.day_count,
+                      request.aborts_uploads ? abort : "")};
+}
+
 UnsignedRequest EncodeAction(const Request& request) {
   const std::string bucket = GetBucketPath(request.object);
   const std::string object = GetObjectPath(request.object);
@@ -84,6 +96,8 @@ UnsignedRequest EncodeAction(const Request& request) {
       return {"POST", object, upload, EncodeCompletion(request)};
     case Action::kAbortUpload:
       return {"DELETE", object, upload};
+    case Action::kSetLifecycle:
+      return EncodeLifecycle(request);
     default:
       return {"GET", bucket, "uploads="};
   }

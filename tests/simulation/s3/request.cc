@@ -10,9 +10,9 @@ namespace kaskade::simulation::s3 {
 
 std::string Describe(const Request& request) {
   static constexpr std::array<std::string_view, static_cast<size_t>(Action::kCount)> kNames = {
-      "CreateBucket", "DeleteBucket",   "HeadBucket",   "ListBuckets",    "PutObject",   "GetObject",
-      "HeadObject",   "CopyObject",     "DeleteObject", "DeleteObjects",  "ListObjects", "CreateUpload",
-      "UploadPart",   "UploadPartCopy", "ListParts",    "CompleteUpload", "AbortUpload", "ListUploads"};
+      "CreateBucket", "DeleteBucket",   "HeadBucket",    "ListBuckets", "PutObject",    "GetObject",  "HeadObject",
+      "CopyObject",   "DeleteObject",   "DeleteObjects", "ListObjects", "CreateUpload", "UploadPart", "UploadPartCopy",
+      "ListParts",    "CompleteUpload", "AbortUpload",   "ListUploads", "SetLifecycle"};
   const Action action = request.action;
   std::string text =
       fmt::format("{} {}", kNames.at(static_cast<size_t>(action)), GetBucketName(GetBucketIndex(request.object)));
@@ -26,6 +26,8 @@ std::string Describe(const Request& request) {
   if (!request.etag.empty()) text += fmt::format(" etag {:.6}", request.etag);
   if (request.tag != 0) text += fmt::format(" tag {}", request.tag);
   if (!request.if_match.empty()) text += fmt::format(" if-match {:.6}", request.if_match);
+  if (request.day_count != 0)
+    text += fmt::format(" {} days{}", request.day_count, request.covers_bucket ? " for all keys" : "");
   if (request.if_none_match) text += " if-none-match";
   if (request.range) text += fmt::format(" range {}+{}", request.range->offset, request.range->length);
   return text;

@@ -39,6 +39,7 @@ enum class Action : uint8_t {
   kCompleteUpload,
   kAbortUpload,
   kListUploads,
+  kSetLifecycle,  // Puts one rule, or deletes the configuration.
   kCount,
 };
 
@@ -62,6 +63,10 @@ struct Request {
   std::string if_match;
   bool if_none_match = false;
   std::optional<ByteRange> range;
+  // Of kSetLifecycle. With 0 days it is a deletion. The rule's prefix is empty, or else the key of `object`.
+  uint32_t day_count = 0;
+  bool covers_bucket = false;
+  bool aborts_uploads = false;
 };
 
 struct Response {

@@ -81,11 +81,14 @@ void S3Client::RecordLoss(std::map<std::string, Object> native_objects) {
   history.lost_objects = std::move(native_objects);
   history.loss_position = last_position_;
   for (const uint32_t object : environment_.scenario.objects) {
-    if (!HasObjectRecord(history.lost_objects, object)) continue;
-    last_position_ += 2;
-    history.operations.push_back(
-        {history.operations.size(), {Action::kDeleteObject, object}, {}, {last_position_ - 1, last_position_}});
+    if (HasObjectRecord(history.lost_objects, object)) RecordDeletion(object);
   }
+}
+
+void S3Client::RecordDeletion(uint32_t object) {
+  last_position_ += 2;
+  history.operations.push_back(
+      {history.operations.size(), {Action::kDeleteObject, object}, {}, {last_position_ - 1, last_position_}});
 }
 
 Task<> S3Client::ReadBody(const Operation& operation, gateway::HttpResponse& http, GatewayProcess& process,

@@ -52,6 +52,9 @@ class S3Client {
   // Records the loss of `native_objects`, which deletes each object whose record is among them.
   void RecordLoss(std::map<std::string, Object> native_objects);
 
+  // Records that `object` is deleted now, without a request.
+  void RecordDeletion(uint32_t object);
+
   // Whether new gateways run their background jobs, and whether those of release 0.2.0 run at all.
   bool HasUpgradeStarted() const {
     return has_upgrade_ended_ || history.operations.size() >= environment_.scenario.released_request_count;

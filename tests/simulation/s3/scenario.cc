@@ -20,7 +20,7 @@ void DrawWorkload(KeyedRandom random, Scenario& scenario) {
   for (uint32_t bucket = 0; bucket < bucket_count; ++bucket) {
     for (uint32_t key = 0; key < key_count; ++key) scenario.objects.push_back(bucket * kMaxKeysPerBucket + key);
   }
-  for (size_t index = 0; index < static_cast<size_t>(kCount); ++index) {
+  for (size_t index = 0; index <= static_cast<size_t>(kListUploads); ++index) {
     AddActions(scenario, random.DrawOneOf({0, 0, 1, 2}), {static_cast<Action>(index)});
   }
   AddActions(scenario, 2, {kGetObject});
@@ -119,6 +119,11 @@ Scenario DrawScenario(uint32_t seed) {
   }
   if (KeyedRandom fork = random.Fork("fences"); fork.DrawFlag(0.1)) FocusOnFences(fork, scenario);
   if (KeyedRandom fork = random.Fork("upgrade"); fork.DrawFlag(0.3)) DrawUpgrade(fork, scenario);
+  if (KeyedRandom fork = random.Fork("lifecycle"); fork.DrawFlag(0.3) && !scenario.LosesData()) {
+    scenario.day_length = fork.DrawOneOf<Duration>({300ms, 1s, 4s});
+    scenario.request_gap = std::max(scenario.request_gap, scenario.day_length / fork.DrawOneOf({1, 4, 16}));
+    AddActions(scenario, 1 + scenario.actions.size() / 8, {kSetLifecycle, kPutObject});
+  }
   return scenario;
 }
 

@@ -27,6 +27,7 @@ struct Scenario {
   uint32_t gateway_count = 0;
   uint32_t group_count = 0;
   gateway::SweepOptions sweep;
+  Duration day_length{};       // Of lifecycle rules; 0 if no request sets any.
   uint32_t max_page_size = 0;  // Of a native listing.
   uint32_t range_count = 0;    // Of the delayed cursors.
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "simulation/s3/expiry_checks.h"
 #include "simulation/s3/part_checks.h"
 #include "simulation/s3/s3_model.h"
 #include "simulation/s3/upload_checks.h"
@@ -63,6 +64,7 @@ class Simulation {
         client_(environment, gateways_),
         workload_(environment, client_) {
     cluster_.observer = &part_checks_;
+    cluster_.handle_expiry = [this](const std::string& key, TimePoint write_time) { HandleExpiry(key, write_time); };
   }
 
   Task<> Run() {
@@ -90,7 +92,8 @@ class Simulation {
                             [](const Operation& operation) { return operation.interval.end == 0; })) {
       return;  // A request threw, which has failed the run.
     }
-    CheckLinearizability(history, scenario_.sweep.upload_lifetime);
+    CheckLinearizability(history,
+                         FindMinUploadLifetime(history, scenario_.sweep.upload_lifetime, scenario_.day_length));
     CheckUploads(history);
   }
 
@@ -130,6 +133,28 @@ class Simulation {
     gateways_.CrashAll(/*is_released=*/false);
     while (!cluster_.IsSettled()) co_await environment_.Sleep(1s);
     if (part_checks_.HasLegacyWriteAfterConversion()) cluster_.groups[cluster_.Locate(key).group].objects.erase(key);
+  }
+
+  void HandleExpiry(const std::string& key, TimePoint write_time) {
+    KASKADE_COVER("s3_object_expires");
+    const uint32_t object = *std::ranges::find(scenario_.objects, gateway::ParseObjectKey(key).second, GetKeyName);
+    CheckExpiry(client_.history, object, write_time, environment_.GetTime(), scenario_.day_length);
+    if (!IsInDeletedBucket(key)) client_.RecordDeletion(object);
+  }
+
+  // A rule for all keys must empty its bucket.
+  Task<> ExpireEverything() {
+    for (uint32_t bucket = 0; bucket <= GetBucketIndex(scenario_.objects.back()); ++bucket) {
+      const Request rule{
+          .action = Action::kSetLifecycle, .object = bucket * kMaxKeysPerBucket, .day_count = 3, .covers_bucket = true};
+      co_await RequireAnswer(rule);
+    }
+    co_await SweepRepeatedly();
+    for (const uint32_t object : scenario_.objects) {
+      const Request read{Action::kHeadObject, object};
+      const Response response = co_await RequireAnswer(read);
+      if (response.IsOk()) throw Failure("not expired: {}", GetKeyName(object));
+    }
   }
 
   bool IsWorkloadRunning() const { return is_workload_running_ && environment_.failure.empty(); }
@@ -386,6 +411,7 @@ class Simulation {
   }
 
   Task<> DeleteEverything() {
+    if (scenario_.day_length != Duration::zero() && !cluster_.IsFull()) co_await ExpireEverything();
     co_await SendToObjects(Action::kDeleteObject);
     // The parts of an object whose record was lost may stay until their bucket is deleted.
     if (!scenario_.LosesData() && environment_.random.DrawFlag(0.5)) {

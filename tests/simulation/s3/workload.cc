@@ -132,6 +132,11 @@ Request Workload::DrawRequest(Action action, uint32_t object) {
       (action == Action::kCopyObject && (request.source == object || random.DrawFlag(0.5)))) {
     request.tag = ++last_tag_;
   }
+  if (action == Action::kSetLifecycle) {
+    request.day_count = random.DrawInteger(0, 3);
+    request.covers_bucket = random.DrawFlag(0.5);
+    request.aborts_uploads = request.day_count != 0 && random.DrawFlag(0.2);
+  }
   if (action == Action::kGetObject && random.DrawFlag(0.3)) {
     request.range = ByteRange{random.DrawIndex(20), random.DrawInteger(1, 30)};
   }

@@ -19,6 +19,7 @@ struct NativeWrite {
   std::string key;
   std::optional<Bytes> data;  // Nothing for a delete.
   PutOptions options;
+  bool is_expiry = false;  // A delete by an action of the delayed cursors.
 };
 
 // A group has one record for each group-local name.

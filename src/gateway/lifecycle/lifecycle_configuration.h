@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "gateway/http/http.h"
+
+namespace kaskade::gateway {
+
+struct LifecycleRule {
+  // `size` is unknown for an object whose metadata a salvage has lost.
+  bool Matches(std::string_view key, std::optional<uint64_t> size) const;
+
+  std::string id;
+  bool is_enabled = false;
+  bool has_filter = false;  // Otherwise it has the older form, with <Prefix> in <Rule>.
+  std::optional<std::string> prefix;
+  std::optional<uint64_t> size_greater_than;
+  std::optional<uint64_t> size_less_than;
+  std::optional<uint32_t> expiration_days;
+  std::optional<uint32_t> upload_days;  // Of AbortIncompleteMultipartUpload.
+};
+
+// A bucket's lifecycle rules (docs/s3.md).
+struct LifecycleConfiguration {
+  static constexpr size_t kRevisionSize = 16;
+
+  // Throws S3Error: NotImplemented for any element that the gateways would not enforce. A rule without an ID gets one.
+  static LifecycleConfiguration Parse(std::string_view xml, std::string revision);
+  static LifecycleConfiguration ParseDocument(std::string_view document);
+  HttpResponse Format() const;
+  // Returns the text of its BucketDocument: the revision, and then the XML.
+  std::string FormatDocument() const { return revision + Format().body; }
+
+  // Random for each write. A cursor skips objects while its rule is gone, so a rule that returns must be a new one.
+  std::string revision;
+  std::vector<LifecycleRule> rules;
+};
+
+}  // namespace kaskade::gateway
