@@ -48,6 +48,7 @@ void EraseUsedBlobs(GroupStorage& group, std::set<RequestId>& blobs) {
 }
 
 // A crash may have torn a provisional blob, or lost its registration. A registration shows that it was whole.
+// The BlobStore journals the lost ones later, since a full disk would prevent that now.
 Status ResolveProvisionalBlobs(StoreState& state) {
   StoreContext& context = state.context;
   const std::set<BlobKey> registrations = std::exchange(state.replayed_registrations, {});
@@ -68,7 +69,7 @@ Status ResolveProvisionalBlobs(StoreState& state) {
       if (VerifyBlobRange(context, key, size, 0, UINT32_MAX).code() == StatusCode::kCorrupted) {
         torn_blobs.push_back(key);
       } else {
-        state.Commit({.kind = OperationKind::kRegisterBlob, .group = id, .request = blob, .blob_size = size});
+        group->unused_blobs[blob] = size;
       }
     }
   }

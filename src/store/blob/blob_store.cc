@@ -600,11 +600,26 @@ void BlobStore::AdoptUnknownBlob(GroupId group_id, const ObjectRecord& record) {
 }
 
 TimePoint BlobStore::Poll(TimePoint now) {
+  RegisterRecoveredBlobs();
   return std::min({ConfirmProvisionalBlobs(now), ExpireStagedBlobs(now), remover_.Poll(now)});
 }
 
-void BlobStore::QueueProvisionalBlobs() {
-  for (const BlobKey& key : context_.packs->ListProvisionalBlobs()) QueueConfirmation(key);
+void BlobStore::LoadProvisionalBlobs() { recovered_blobs_ = context_.packs->ListProvisionalBlobs(); }
+
+// It waits for another mutation, so that a start that ends early leaves the store unchanged (rule O).
+void BlobStore::RegisterRecoveredBlobs() {
+  if (state_.sequence == state_.journal->initial_sequence()) return;
+  for (const BlobKey& key : std::exchange(recovered_blobs_, {})) {
+    const GroupStorage* group = state_.FindInstance(key.instance);
+    if (group == nullptr || state_.released_blobs.contains(key)) continue;
+    if (const auto unused = group->unused_blobs.find(key.id); unused != group->unused_blobs.end()) {
+      state_.Commit({.kind = OperationKind::kRegisterBlob,
+                     .group = group->header.id,
+                     .request = key.id,
+                     .blob_size = unused->second});
+    }
+    QueueConfirmation(key);
+  }
 }
 
 // The blob stays meanwhile, since the confirmation must not apply to a later copy of it.

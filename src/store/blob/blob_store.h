@@ -62,8 +62,8 @@ class BlobStore {
   Status ResumeStagedBlobs();
   // Call at the start. Makes each unused blob whose file has another size incomplete, before a record can use it.
   void CheckUnusedBlobSizes();
-  // Call at the start, when the provisional blobs have been registered.
-  void QueueProvisionalBlobs();
+  // Call at the start, after RecoverBlobs.
+  void LoadProvisionalBlobs();
 
   // Deletes expired blobs. Returns the next deadline.
   TimePoint Poll(TimePoint now);
@@ -132,6 +132,7 @@ class BlobStore {
   void FinishCompletion(const StagedKey& key, GroupInstance instance, Status status);
   // Gives the staged file its final name. Runs in `blob_writers`.
   Status PublishFile(const std::filesystem::path& staged_path, BlobKey key);
+  void RegisterRecoveredBlobs();
   void QueueConfirmation(BlobKey key);
   // These two return the next deadline.
   TimePoint ConfirmProvisionalBlobs(TimePoint now);
@@ -145,6 +146,7 @@ class BlobStore {
   std::map<StagedKey, StagedBlob> staged_blobs_;
   std::set<StagedKey> damaged_unused_blobs_;  // A start forgets this, and a later read finds the damage again.
   std::deque<std::pair<Sequence, BlobKey>> provisional_blobs_;  // With the sequences of their registrations.
+  std::vector<BlobKey> recovered_blobs_;                        // Those that the start found.
   bool is_confirming_ = false;
   TimePoint next_confirmation_time_;
   uint64_t next_staging_number_ = 0;

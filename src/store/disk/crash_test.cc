@@ -389,6 +389,11 @@ TEST_F(PackCrashTest, KeepsABlobThatIsStoredAgainAfterItsRemoval) {
     options_.directory = image.directory;
     Reopen();
     const std::vector<RequestId> unused_blobs = store_->ListUnusedBlobs(0);
+    // The next start finds the same blobs, once a mutation has had them registered and confirmed.
+    store_->PurgeTombstones(1, 0);
+    for (int count = 0; count < 3; ++count, store_.SkipTime(300ms)) store_.Sync();
+    Reopen();
+    EXPECT_EQ(store_->ListUnusedBlobs(0), unused_blobs);
     for (const LogEntry& entry : entries) {
       const bool is_complete = store_->HasCompleteBlob(0, *entry.record.blob);
       EXPECT_TRUE(is_complete ? IsBlobIntact(entry.record) : entry.index() > image.durable_step) << entry.index();

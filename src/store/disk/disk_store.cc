@@ -62,7 +62,7 @@ class JournaledStore final : public DiskStore {
     KASKADE_RETURN_IF_ERROR(blobs_.ResumeStagedBlobs());
     restorer_.FindKeptPayloads();
     blobs_.CheckUnusedBlobSizes();
-    blobs_.QueueProvisionalBlobs();
+    blobs_.LoadProvisionalBlobs();
     auditor_.AuditAtStart();
     scrubber_.LoadCursor();
     CopyIdentity();

@@ -164,13 +164,13 @@ void ExpectSample(StoreDriver& store) {
 // With KASKADE_SAMPLE_DIRECTORY set, this test saves the sample of the current format there.
 TEST_F(OpenTest, ReadsSampleOfCurrentFormat) {
   options_.compresses_index = true;
+  options_.fault_switches = std::make_shared<FaultSwitches>();
+  options_.file_system = std::make_shared<FileSystem>();
   CreateWithCommitProofs();
   WriteSample(store_, 1);
-  store_.SkipTime(options_.scrub_interval);  // A scrub pass starts with a checkpoint.
-  ASSERT_TRUE(store_.WaitUntil([&] {
-    return std::ranges::any_of(ListFiles(GetLayout().index()),
-                               [](const auto& path) { return path.extension() == ".manifest"; });
-  }));
+  options_.fault_switches->ages_store = true;  // That ends with a checkpoint.
+  ASSERT_TRUE(store_.WaitUntil([&] { return !options_.fault_switches->ages_store; }));
+  EXPECT_TRUE(HasSortedSegment());
   WriteSample(store_, 2);
   ObjectRecord packed = MakePut(10, "packed", MakePackedSample()).record;
   packed.blob = RequestId{3, 7};
