@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "base/log.h"
 #include "base/status.h"
+#include "bench/listed_etags.h"
 #include "bench/merge.h"
 #include "bench/record_file.h"
 #include "bench/report.h"
@@ -59,6 +60,7 @@ Status Evaluate(std::vector<RunRecord> records, const OutputPaths& outputs) {
   if (!run.ok()) return run.status();
   const Result<Workload> workload = ParseWorkload(run->record.workload_text);
   if (!workload.ok()) return workload.status();
+  if (!run->record.native_key_prefix.empty()) ResolveFingerprints(workload->load, run->record.samples, run->history);
   const CheckReport check = CheckHistory(run->history, std::thread::hardware_concurrency());
   if (!run->record.cluster.faults.empty()) AssignGroups(run->record);
   const Json report = BuildReport(*workload, run->record, check);

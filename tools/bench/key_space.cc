@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/text.h"
+
 namespace kaskade {
 
 KeySpace::KeySpace(uint32_t run_id, std::string native_prefix)
@@ -12,6 +14,11 @@ std::string KeySpace::GetName(uint32_t key) const {
   prefix_.copy(name.data(), prefix_.size());
   for (auto digit = name.rbegin(); key != 0; key >>= 4) *digit++ = "0123456789abcdef"[key & 15];
   return name;
+}
+
+std::optional<uint32_t> KeySpace::ParseName(std::string_view name) const {
+  if (name.size() != prefix_.size() + (2 * sizeof(uint32_t)) || !name.starts_with(prefix_)) return std::nullopt;
+  return ParseUnsigned<uint32_t>(name.substr(prefix_.size()), /*base=*/16);
 }
 
 GroupId KeySpace::GetGroup(const ClusterMap& map, uint32_t key) const {

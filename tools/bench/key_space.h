@@ -2,7 +2,9 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "map/cluster_map.h"
@@ -26,6 +28,7 @@ struct ProbeOrder {
 inline uint32_t GetProbingGenerator(GroupId group, uint32_t generator_count) { return group % generator_count; }
 
 // Names the keys of a run by number: preloaded keys from 0, then created keys, and probe keys from 2^31.
+// Names sort like numbers.
 class KeySpace {
  public:
   // A gateway stores the object NAME as the native object `native_prefix` + NAME.
@@ -33,6 +36,8 @@ class KeySpace {
 
   const std::string& GetPrefix() const { return prefix_; }
   std::string GetName(uint32_t key) const;
+  // The inverse of GetName.
+  std::optional<uint32_t> ParseName(std::string_view name) const;
   GroupId GetGroup(const ClusterMap& map, uint32_t key) const;
 
   // Returns the probe keys of each group of `map`.

@@ -30,7 +30,7 @@ Status LoadGenerator::OpenClients(const std::string& config_path, const ClientOp
     const ScopedCoreAffinity affinity = ScopedCoreAffinity::CreateForClient(layout, index);
     Result<std::unique_ptr<Client>> client = Client::Open(config_path, options);
     if (!client.ok()) return client.status();
-    const RequestRunner::Options runner_options{context_.keys, context_.load,
+    const RequestRunner::Options runner_options{context_.keys, context_.load, context_.listings,
                                                 record_.generator_index * kMaxClientCount + index, options.timeout};
     std::unique_ptr<RequestRunner> runner;
     if (s3) {
@@ -103,6 +103,14 @@ void LoadGenerator::ReadEveryKey(uint32_t concurrency) {
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   RunBatch(Sample::Purpose::kFinalRead, keys, concurrency);
+  if (!context_.load.HasListings()) return;
+  // A page covers at least kListingPageSize numbers.
+  std::vector<uint32_t> first_keys;
+  for (const uint32_t key : keys) {
+    if (first_keys.empty() || key - first_keys.back() >= kListingPageSize) first_keys.push_back(key);
+  }
+  RunBatch(Sample::Purpose::kFinalListing, first_keys, /*concurrency=*/1);
+  record_.listed_keys = context_.listings.TakeOperations();
 }
 
 }  // namespace kaskade

@@ -39,7 +39,7 @@ class LoadGenerator {
   // Thread-safe. See LoadWorker::ProbeWriteOnce.
   void ProbeWriteOnce(GroupId group, const ProbeKeys& keys);
 
-  // Reads every key that this generator tried to write.
+  // Reads every key that this generator tried to write. If the load has listings, it lists those keys too.
   void ReadEveryKey(uint32_t concurrency);
 
  private:

@@ -59,7 +59,8 @@ std::future<void> LoadWorker::RunBatch(Purpose purpose, std::vector<uint32_t> ke
 
 void LoadWorker::SubmitBatchRequest(Purpose purpose) {
   if (batch_keys_.empty() || batch_failure_count_ > kMaxBatchFailureCount) return;
-  runner_->Submit(purpose, purpose == Purpose::kPreload ? Type::kPut : Type::kGet, batch_keys_.back(),
+  const Type read_type = purpose == Purpose::kFinalListing ? Type::kList : Type::kGet;
+  runner_->Submit(purpose, purpose == Purpose::kPreload ? Type::kPut : read_type, batch_keys_.back(),
                   size_classes_(random_), kNeverNs);
   batch_keys_.pop_back();
 }
@@ -131,7 +132,7 @@ void LoadWorker::SubmitLoadRequest(uint64_t scheduled_ns) {
   const auto entry = static_cast<MixEntry>(mix_(random_));
   if (entry == MixEntry::kList) {
     const uint32_t start_key = population.ChoosePopular(zipf_, random_).value_or(0);
-    return runner_->Submit(Purpose::kListing, Type::kHead, start_key, 0, scheduled_ns);
+    return runner_->Submit(Purpose::kListing, Type::kList, start_key, 0, scheduled_ns);
   }
   if (entry == MixEntry::kGetRange) return SubmitRangeRead(scheduled_ns);
   if (entry == MixEntry::kCreateMultipart) {
@@ -147,6 +148,7 @@ void LoadWorker::SubmitLoadRequest(uint64_t scheduled_ns) {
     // S3 reports success for an absent key too, which the checker would take for proof that the key existed.
     key = population.RemoveRandom(random_);
     if (key) type = Type::kDelete;
+    if (key && context_.load.HasListings()) context_.listings.RecordDeleteStart(*key);
   } else if (entry == MixEntry::kOverwrite) {
     key = population.ChoosePopular(zipf_, random_);
   }
@@ -160,7 +162,7 @@ void LoadWorker::HandleCompletion(const Sample& sample) {
   if (operation.value != kNoValue && operation.value != kDamagedValue && sample.purpose != Purpose::kProbe) {
     context_.size_hints.SetSizeClass(operation.key, GetSizeClass(operation.value));
   }
-  if (sample.IsLoad() || sample.IsListing()) {
+  if (sample.IsLoad() || sample.purpose == Purpose::kListing) {
     if (operation.outcome == Operation::Outcome::kOk) {
       if (sample.IsCreation()) context_.population.AddCreated(operation.key, operation.end_ns);
       if (operation.type == Type::kDelete) context_.population.AddDeleted(operation.key);

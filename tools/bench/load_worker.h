@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "bench/key_space.h"
+#include "bench/listing_recorder.h"
 #include "bench/population.h"
 #include "bench/request_runner.h"
 #include "bench/size_hints.h"
@@ -24,6 +25,7 @@ struct LoadContext {
   std::atomic<uint64_t> start_ns = 0;
   std::atomic<uint64_t> end_ns = 0;   // May be lowered to end the load early.
   alignas(64) Population population;  // Its writes must not evict the fields above, which every request reads.
+  ListingRecorder listings{population};
 };
 
 // Generates requests on the thread of one client. Its methods may be called from any thread. A Run method returns a
@@ -34,7 +36,8 @@ class LoadWorker {
   LoadWorker(std::unique_ptr<Client> client, std::unique_ptr<RequestRunner> runner, LoadContext& context,
              uint32_t writer);
 
-  // Puts (kPreload) or gets (kFinalRead) each of `keys`. Gives up on the rest when many requests have failed.
+  // Puts (kPreload), gets (kFinalRead) or lists from (kFinalListing) each of `keys`. Gives up on the rest when many
+  // requests have failed.
   std::future<void> RunBatch(Sample::Purpose purpose, std::vector<uint32_t> keys, uint32_t concurrency);
 
   // Runs the load in the context's interval: `rate_share` of an open loop's rate, or `concurrency` closed loops.

@@ -65,11 +65,16 @@ Result<MergedRun> MergeRecords(std::vector<RunRecord> records) {
   std::ranges::sort(records, {}, &RunRecord::generator_index);
   KASKADE_RETURN_IF_ERROR(CheckRecordSet(records));
   size_t sample_count = 0;
-  for (const RunRecord& record : records) sample_count += record.samples.size();
+  size_t listed_count = 0;
+  for (const RunRecord& record : records) {
+    sample_count += record.samples.size();
+    listed_count += record.listed_keys.size();
+  }
   MergedRun run{.record = std::move(records[0])};
   RunRecord& merged = run.record;
   merged.samples.reserve(sample_count);
-  run.history.reserve(sample_count);
+  run.history = std::move(merged.listed_keys);
+  run.history.reserve(sample_count + listed_count);
   for (const Sample& sample : merged.samples) {
     if (!sample.IsListing()) run.history.push_back(sample.operation);
   }
@@ -81,6 +86,7 @@ Result<MergedRun> MergeRecords(std::vector<RunRecord> records) {
       return MakeError(StatusCode::kInvalidArgument, "generators 0 and {} never saw each other's clock", index);
     }
     const uint64_t offset_ns = translator.EstimateOffset();
+    for (const Operation& operation : other.listed_keys) run.history.push_back(translator.Widen(operation));
     for (Sample sample : other.samples) {
       if (!sample.IsListing()) run.history.push_back(translator.Widen(sample.operation));
       if (sample.IsMeasured() || sample.IsListing()) {

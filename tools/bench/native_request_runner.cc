@@ -31,7 +31,6 @@ NativeRequestRunner::NativeRequestRunner(const Options& options, Client& client)
     : RequestRunner(options), client_(client), stream_gets_(std::ranges::max(options.load.sizes) > kMaxChunkSize) {}
 
 void NativeRequestRunner::Start(Sample& sample) {
-  if (sample.IsListing()) return StartListing(sample);
   switch (sample.operation.type) {
     case Operation::Type::kPut:
       StartPut(sample);
@@ -44,6 +43,9 @@ void NativeRequestRunner::Start(Sample& sample) {
         if (info.ok()) sample.operation.value = IdentifyValue(*info);
         Complete(sample, info.status());
       });
+      break;
+    case Operation::Type::kList:
+      StartListing(sample);
       break;
     case Operation::Type::kDelete:
       client_.Delete(GetKeyName(sample), {},
@@ -89,16 +91,13 @@ void NativeRequestRunner::HandleUploadError(Sample& sample, const Status& error)
 void NativeRequestRunner::StartListing(Sample& sample) {
   const auto handle_page = [this, &sample](const Result<ListPage>& page) {
     if (!page.ok()) return Complete(sample, page.status());
-    std::string previous_key = GetKeyName(sample);
-    for (const ObjectInfo& info : page->objects) {
-      if (info.key <= previous_key || !info.key.starts_with(GetKeyPrefix()) || IdentifyValue(info) == kDamagedValue) {
-        return Complete(sample, {StatusCode::kCorrupted, "the page has a misplaced or damaged entry " + info.key});
-      }
-      previous_key = info.key;
-    }
-    Complete(sample, {});
+    std::vector<PageEntry> entries;
+    entries.reserve(page->objects.size());
+    for (const ObjectInfo& info : page->objects) entries.push_back({info.key, IdentifyValue(info)});
+    CompleteListing(sample, entries, page->truncated);
   };
-  client_.List({.prefix = GetKeyPrefix(), .start_after = GetKeyName(sample)}, handle_page);
+  client_.List({.prefix = GetKeyPrefix(), .start_after = GetStartAfter(sample), .limit = kListingPageSize},
+               handle_page);
 }
 
 void NativeRequestRunner::StartGet(Sample& sample) {

@@ -41,6 +41,8 @@ class Population {
 
   // Returns a key that was never used.
   uint32_t AllocateKey() { return next_key_.fetch_add(generator_count_, std::memory_order_relaxed); }
+  // Returns a key above the preloaded ones and those of AllocateKey.
+  uint32_t GetAllocatedEnd() const { return next_key_.load(std::memory_order_relaxed); }
   // Adds an object as the least popular.
   void AddCreated(uint32_t key, uint64_t now_ns);
   void AddDeleted(uint32_t key);

@@ -8,7 +8,7 @@
 namespace kaskade {
 namespace {
 
-constexpr std::string_view kRecordMagic = "kaskade bench record 3\n";
+constexpr std::string_view kRecordMagic = "kaskade bench record 4\n";
 
 }  // namespace
 

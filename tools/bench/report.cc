@@ -195,7 +195,7 @@ Json BuildReport(const Workload& workload, const RunRecord& record, const CheckR
   double served_count = 0;  // With the probes, since they cost CPU time too.
   WaitHistograms listings;
   for (const Sample& sample : record.samples) {
-    if (sample.IsListing()) listings.Add(sample);
+    if (sample.purpose == Sample::Purpose::kListing) listings.Add(sample);
     if (sample.HasFailed()) {
       ++failed_count;
       ++failure_counts[DescribeStatusCode(sample.code)];
@@ -250,7 +250,7 @@ Json BuildReport(const Workload& workload, const RunRecord& record, const CheckR
       {"clients", record.client_count},
       {"key_prefix", KeySpace(record.run_id).GetPrefix()},
       {"checked_keys", check.key_count},
-      {"checked_requests", record.samples.size() - listings.reads.GetCount()},
+      {"checked_requests", record.samples.size()},
       {"sizes", BuildSizeReports(workload.load, all)},
       {"phases", BuildPhaseReports(workload.load, record, normal.waits)},
       {"timeline", BuildTimeline(record)},

@@ -63,11 +63,34 @@ void RequestRunner::Complete(Sample& sample, const Status& status) {
   sample.operation.outcome = GetOutcome(sample.operation, status.code());
   if (sample.HasFailed() && errors_.size() < kMaxErrorCount) {
     const char* action = sample.operation.IsWrite() ? "write of" : "read of";
-    errors_.push_back(fmt::format("{} {} failed: {}", sample.IsListing() ? "listing after" : action, GetKeyName(sample),
+    errors_.push_back(fmt::format("{} {} failed: {}", sample.IsListing() ? "listing from" : action, GetKeyName(sample),
                                   status.message()));
   }
   --pending_count_;
   on_complete_(sample);
+}
+
+std::string RequestRunner::GetStartAfter(const Sample& listing) const {
+  return listing.operation.key == 0 ? GetKeyPrefix() : options_.keys.GetName(listing.operation.key - 1);
+}
+
+void RequestRunner::CompleteListing(Sample& sample, std::span<const PageEntry> entries, bool is_truncated) {
+  if (entries.size() > kListingPageSize || (is_truncated && entries.empty())) {
+    return Complete(sample, MakeError(StatusCode::kCorrupted, "a page has {} entries, and is_truncated is {}",
+                                      entries.size(), is_truncated));
+  }
+  std::vector<ListedKey> keys;
+  keys.reserve(entries.size());
+  for (const PageEntry& entry : entries) {
+    const std::optional<uint32_t> key = options_.keys.ParseName(entry.name);
+    if (!key || *key < sample.operation.key || (!keys.empty() && *key <= keys.back().key)) {
+      return Complete(sample, MakeError(StatusCode::kCorrupted, "the page has the misplaced entry {:?}", entry.name));
+    }
+    keys.push_back({*key, entry.value});
+  }
+  sample.operation.end_ns = ReadClockNs();
+  options_.listings.RecordPage(sample.operation, keys, is_truncated);
+  Complete(sample, {});
 }
 
 void RequestRunner::MoveResults(RunRecord& record) {

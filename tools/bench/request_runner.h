@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bench/key_space.h"
+#include "bench/listing_recorder.h"
 #include "bench/payload.h"
 #include "bench/run_record.h"
 #include "bench/workload.h"
@@ -20,6 +21,7 @@ class RequestRunner {
   struct Options {
     const KeySpace& keys;
     const Load& load;
+    ListingRecorder& listings;
     uint32_t writer = 0;  // Unique in the run.
     Duration timeout{};
   };
@@ -40,12 +42,21 @@ class RequestRunner {
   void MoveResults(RunRecord& record);
 
  protected:
+  struct PageEntry {
+    std::string_view name;
+    ValueId value = kNoValue;  // See ListedKey.
+  };
+
   // Must lead to one later call of Complete.
   virtual void Start(Sample& sample) = 0;
   void Complete(Sample& sample, const Status& status);
+  // Completes a listing that has returned a page.
+  void CompleteListing(Sample& sample, std::span<const PageEntry> entries, bool is_truncated);
 
   std::string GetKeyName(const Sample& sample) const { return options_.keys.GetName(sample.operation.key); }
   const std::string& GetKeyPrefix() const { return options_.keys.GetPrefix(); }
+  // Returns the name after which the page of `listing` starts.
+  std::string GetStartAfter(const Sample& listing) const;
   uint64_t GetValueSize(ValueId value) const { return options_.load.sizes[GetSizeClass(value)]; }
   uint64_t GetPartSize() const { return options_.load.part_bytes; }
   // Returns the bytes that the get `sample` asks for.

@@ -26,7 +26,8 @@ inline uint64_t ToNanoseconds(double seconds) { return static_cast<uint64_t>(sec
 struct Sample {
   // kCreate, kMultipartCreate and kRangeRead are part of the load.
   // kRepeatedWrite is an attempt with an unknown outcome, which only the history needs.
-  // kListing asks for the page after the key. It is measured apart from the load, and is not in the history.
+  // kListing and kFinalListing ask for the page that starts with the key. The first is measured apart from the load.
+  // The history gets `RunRecord::listed_keys` in their place.
   enum class Purpose : uint8_t {
     kPreload,
     kLoad,
@@ -36,13 +37,14 @@ struct Sample {
     kRepeatedWrite,
     kListing,
     kRangeRead,
-    kMultipartCreate
+    kMultipartCreate,
+    kFinalListing
   };
 
   uint64_t GetScheduledNs() const { return operation.start_ns - uint64_t{lag_us} * 1000; }
   bool IsCreation() const { return purpose == Purpose::kCreate || purpose == Purpose::kMultipartCreate; }
   bool IsLoad() const { return purpose == Purpose::kLoad || purpose == Purpose::kRangeRead || IsCreation(); }
-  bool IsListing() const { return purpose == Purpose::kListing; }
+  bool IsListing() const { return operation.type == Operation::Type::kList; }
   bool IsMeasured() const { return IsLoad() || purpose == Purpose::kProbe; }
   bool HasFailed() const {
     return purpose != Purpose::kRepeatedWrite &&
@@ -166,6 +168,7 @@ struct RunRecord {
   std::vector<std::string> errors;  // Of the first failed requests.
   std::vector<ClockObservation> clock_observations;
   std::vector<Sample> samples;
+  std::vector<Operation> listed_keys;  // See ListingRecorder.
 };
 
 }  // namespace kaskade

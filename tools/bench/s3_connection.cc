@@ -17,7 +17,8 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr size_t kMaxResponseHeaderSize = 16'384;
-constexpr size_t kMaxTextSize = 1000;
+constexpr size_t kMaxTextSize = size_t{4} << 20;
+constexpr size_t kMaxQuotedSize = 1000;  // In an error message.
 constexpr const char* kValueHeader = "x-amz-meta-id";
 
 }  // namespace
@@ -26,7 +27,9 @@ bool S3Response::HasErrorCode(std::string_view code) const {
   return text.find(fmt::format("<Code>{}</Code>", code)) != std::string::npos;
 }
 
-std::string S3Response::Describe() const { return fmt::format("HTTP status {}: {:?}", status, text); }
+std::string S3Response::Describe() const {
+  return fmt::format("HTTP status {}: {:?}", status, text.substr(0, kMaxQuotedSize));
+}
 
 std::string S3Session::FormatHeader(const S3Call& call) {
   const uint64_t unix_us = loop_.GetClock().unix_us;
@@ -176,7 +179,7 @@ Status S3Connection::ParseHeader(std::string_view& input) {
   boost::beast::error_code error;
   parser.put(boost::asio::buffer(response_header_), error);
   if (error || parser.chunked())
-    return MakeError(StatusCode::kCorrupted, "malformed response {:?}", response_header_.substr(0, kMaxTextSize));
+    return MakeError(StatusCode::kCorrupted, "malformed response {:?}", response_header_.substr(0, kMaxQuotedSize));
   input.remove_prefix(end + kHeaderEnd.size() - previous_size);
   const auto& message = parser.get();
   response_ = {.status = message.result_int(),

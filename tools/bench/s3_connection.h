@@ -34,7 +34,7 @@ struct S3Response {
   uint64_t size = 0;         // Of the object.
   ValueId value = kNoValue;  // From the metadata; kDamagedValue if the body differs from it.
   std::string etag;
-  std::string text;  // The start of the body, unless that is a payload.
+  std::string text;  // The body, unless that is a payload.
 };
 
 // What the connections of one loop share.

@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 
+#include "bench/listed_etags.h"
 #include "gateway/text.h"
 
 namespace kaskade {
@@ -21,13 +22,23 @@ constexpr auto kMethods = std::to_array<std::string_view>({"PUT", "GET", "HEAD",
 
 std::string EncodeParameter(std::string_view text) { return gateway::EncodeUri(text, gateway::UriComponent::kQuery); }
 
-// Returns an empty ID unless `document` is the result of CreateMultipartUpload.
-std::string FindUploadId(std::string_view document) {
-  constexpr std::string_view kTag = "<UploadId>";
-  const size_t start = document.find(kTag);
-  if (start == std::string_view::npos) return "";
-  document.remove_prefix(start + kTag.size());
-  return std::string(TakeToken(document, '<'));
+// Returns the text of the first element that starts with `tag`, or an empty view. Removes both from `document`.
+std::string_view TakeElementText(std::string_view& document, std::string_view tag) {
+  const size_t start = document.find(tag);
+  document.remove_prefix(start == std::string_view::npos ? document.size() : start + tag.size());
+  return TakeToken(document, '<');
+}
+
+std::string_view FindElementText(std::string_view document, std::string_view tag) {
+  return TakeElementText(document, tag);
+}
+
+std::string_view RemoveQuotes(std::string_view text) {
+  for (const std::string_view quote : {"\"", "&quot;"}) {
+    if (text.starts_with(quote)) text.remove_prefix(quote.size());
+    if (text.ends_with(quote)) text.remove_suffix(quote.size());
+  }
+  return text;
 }
 
 // kUnavailable and kOutcomeUnknown are worth another attempt.
@@ -90,7 +101,7 @@ S3Call S3RequestRunner::MakeCall(const Sample& sample) {
   if (sample.IsListing()) {
     return {.method = "GET",
             .query = fmt::format("list-type=2&prefix={}&start-after={}", EncodeParameter(GetKeyPrefix()),
-                                 EncodeParameter(GetKeyName(sample)))};
+                                 EncodeParameter(GetStartAfter(sample)))};
   }
   const Operation& operation = sample.operation;
   S3Call call{kMethods[static_cast<size_t>(operation.type)], GetKeyName(sample)};
@@ -130,6 +141,19 @@ S3Call S3RequestRunner::MakeMultipartCall(const Sample& sample) {
       .method = "POST", .key = GetKeyName(sample), .query = query, .document = document + "</CompleteMultipartUpload>"};
 }
 
+void S3RequestRunner::HandlePage(Sample& sample, std::string_view document) {
+  std::vector<PageEntry> entries;
+  entries.reserve(kListingPageSize);
+  for (std::string_view rest = document; !rest.empty();) {
+    const std::string_view name = TakeElementText(rest, "<Key>");
+    if (name.empty()) break;
+    const std::string_view etag = RemoveQuotes(TakeElementText(rest, "<ETag>"));
+    const uint64_t size = ParseUnsigned(TakeElementText(rest, "<Size>")).value_or(UINT64_MAX);
+    entries.push_back({name, MakeFingerprint(etag, size)});
+  }
+  CompleteListing(sample, entries, FindElementText(document, "<IsTruncated>") == "true");
+}
+
 void S3RequestRunner::FinishRequest(Sample& sample, const Status& status) {
   unsatisfiable_ranges_.erase(&sample);
   const auto upload = uploads_.extract(&sample);
@@ -141,10 +165,9 @@ void S3RequestRunner::HandleResponse(Sample& sample, const Result<S3Response>& r
   Operation& operation = sample.operation;
   // The object is empty, or has become shorter.
   if (response.ok() && response->status == 416 && unsatisfiable_ranges_.insert(&sample).second) return Start(sample);
-  const Status status = ConvertResponse(sample.IsListing() ? Type::kGet : operation.type, response);
-  if (status.ok() && !operation.IsWrite() && !sample.IsListing()) {
-    operation.value = CheckValueSize(response->value, response->size);
-  }
+  const Status status = ConvertResponse(operation.type, response);
+  if (status.ok() && sample.IsListing()) return HandlePage(sample, response->text);
+  if (status.ok() && !operation.IsWrite()) operation.value = CheckValueSize(response->value, response->size);
   const bool is_unknown = status.code() == StatusCode::kOutcomeUnknown;
   const auto entry = uploads_.find(&sample);
   MultipartUpload* upload = entry == uploads_.end() ? nullptr : &entry->second;
@@ -152,7 +175,7 @@ void S3RequestRunner::HandleResponse(Sample& sample, const Result<S3Response>& r
     upload->may_be_completed |= is_unknown;
   } else if (upload != nullptr && status.ok()) {
     if (!upload->id.empty()) upload->etags.push_back(response->etag);
-    if (upload->id.empty()) upload->id = FindUploadId(response->text);
+    if (upload->id.empty()) upload->id = FindElementText(response->text, "<UploadId>");
     if (upload->id.empty()) return FinishRequest(sample, {StatusCode::kCorrupted, response->Describe()});
     return Start(sample);
   }

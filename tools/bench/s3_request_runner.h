@@ -40,6 +40,7 @@ class S3RequestRunner final : public RequestRunner {
   S3Call MakeMultipartCall(const Sample& sample);
   bool HasAllParts(const Sample& sample, const MultipartUpload& upload) const;
   void HandleResponse(Sample& sample, const Result<S3Response>& response);
+  void HandlePage(Sample& sample, std::string_view document);
   void FinishRequest(Sample& sample, const Status& status);
   void AbortOverdueRequests();
 

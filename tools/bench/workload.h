@@ -30,6 +30,7 @@ struct LoadPhase {
 struct Load {
   double GetRate(double time_s) const;
   double GetPeakRate() const;
+  bool HasListings() const { return mix_weights[static_cast<size_t>(MixEntry::kList)] != 0; }
 
   double duration_s = 0;
   double ops_per_s = 0;      // 0 for a closed loop.

@@ -20,7 +20,7 @@ constexpr size_t kMaxLineSize = 255;
 constexpr uint64_t kMaxTime = std::numeric_limits<int64_t>::max() - 1;
 
 // Indexed by the values of the enums in Operation.
-constexpr std::array<std::string_view, 4> kTypeNames = {"put", "get", "head", "delete"};
+constexpr std::array<std::string_view, 5> kTypeNames = {"put", "get", "head", "delete", "list"};
 constexpr std::array<std::string_view, 3> kPreconditionNames = {"always", "if-absent", "if-value"};
 constexpr std::array<std::string_view, 5> kOutcomeNames = {"ok", "not-found", "condition-failed", "failed", "unknown"};
 

@@ -69,6 +69,8 @@ class Reducer {
       } else if (Write* put = FindPut(operation.expected_value)) {
         put->mismatches.Add(operation);
       }
+    } else if (operation.outcome == Outcome::kOk && operation.type == Type::kList && operation.value == kNoValue) {
+      history_.presences.Add(operation);
     } else if (operation.outcome == Outcome::kOk && !operation.IsWrite()) {
       Write* put = FindPut(operation.value);
       if (put == nullptr) return MakeViolation(operation, "returned a value that no applied put wrote");
