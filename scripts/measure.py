@@ -31,6 +31,13 @@ def shrink_workload(workload: dict[str, Any]) -> None:
     cluster["racks"] = min(cluster["racks"], SMALL_RACK_COUNT)
 
 
+def set_listing_rate(load: dict[str, Any], pages_per_s: float) -> None:
+    """Keeps the rates of the other requests."""
+    rate_per_weight = load["ops_per_s"] / sum(load["mix"].values())
+    load["mix"]["list"] = pages_per_s / rate_per_weight
+    load["ops_per_s"] = rate_per_weight * sum(load["mix"].values())
+
+
 def format_ms(value: dict[str, float] | float | None, quantile: str = "p99") -> str:
     if isinstance(value, dict):
         value = value[quantile]
@@ -71,6 +78,10 @@ def format_report(report: dict[str, Any]) -> str:
         if report[rate_field]:
             wait_ms = report[f"{kind}_ms"]
             text += f", {kind} {wait_ms['p50']:.2f}/{wait_ms['p99']:.2f} ms {report[rate_field] / 1e6:.0f} MB/s"
+    if report["listings"]:
+        text += f", {report['listings']} pages {format_ms(report['list_ms'], 'p50')}/{format_ms(report['list_ms'])} ms"
+    if report["listings"] or report.get("index_cores"):
+        text += f", cores of nodes {report['node_cores']:.2f} and index {report.get('index_cores') or 0:.2f}"
     for size in report["sizes"] if len(report["sizes"]) > 1 else []:
         if size["reads"] and size["writes"]:
             text += f", p99 at {size['bytes']} B {size['read_ms']['p99']:.1f}/{size['write_ms']['p99']:.1f} ms"
@@ -89,6 +100,7 @@ def main() -> None:
     parser.add_argument("--directory", default="/dev/shm", help="parent of the cluster's temporary directory")
     parser.add_argument("--clients", help="passed to kaskade bench")
     parser.add_argument("--interface", help="passed to kaskade bench")
+    parser.add_argument("--listings", type=float, help="pages a second, beside the other requests of an open loop")
     parser.add_argument("--small", action="store_true", help=f"scale the workload down to {SMALL_NODE_COUNT} nodes")
     parser.add_argument("--json", type=Path, help="keep the full report in this file")
     arguments = parser.parse_intermixed_args()
@@ -97,6 +109,8 @@ def main() -> None:
         shrink_workload(workload)
     for override in arguments.overrides:
         apply_override(workload, override)
+    if arguments.listings is not None:
+        set_listing_rate(workload["load"], arguments.listings)
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         workload_path, report_path = Path(directory, "workload.json"), Path(directory, "report.json")
         workload_path.write_text(json.dumps(workload))
