@@ -32,8 +32,8 @@ struct IndexOptions {
   Duration max_shared_poll_interval = 10ms;
 
   Duration idle_round_interval = 500ms;
-  Duration min_retry_interval = 10ms;  // Between rounds, while an earlier one is not confirmed.
-  Duration omission_delay = 1s;        // Rule I4.
+  Duration min_repeat_delay = 5ms;  // Until the voters of a group that a round leaves unconfirmed are polled again.
+  Duration omission_delay = 1s;     // Rule I4.
 
   // See PageFetcher.
   uint32_t page_limit = 1024;

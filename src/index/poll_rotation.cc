@@ -48,6 +48,12 @@ void PollRotation::RecordReply(NodeId node) {
   if (node < nodes_.size()) idle_nodes_.insert(awaited_nodes_.extract(nodes_[node]));
 }
 
+void PollRotation::RepeatPoll(NodeId node) {
+  if (node >= nodes_.size() || idle_nodes_.erase(nodes_[node]) == 0) return;
+  nodes_[node].round = 0;
+  idle_nodes_.insert(nodes_[node]);
+}
+
 TimePoint PollRotation::GetIdleNodeTime() const {
   if (idle_nodes_.empty()) return kNever;
   const auto [round, send_time, node] = *idle_nodes_.begin();

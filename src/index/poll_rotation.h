@@ -32,8 +32,10 @@ class PollRotation {
   void RecordReply(NodeId node);
   // Returns when TakeNextNode may next succeed, unless a round starts or a reply arrives.
   TimePoint GetNextTime() const;
-  // Whether each node that answers has been polled in the newest round.
-  bool IsRoundSent() const { return GetIdleNodeTime() == kNever; }
+  // Whether each node that answers has been polled in `round` or a later one.
+  bool IsRoundSent(Round round) const { return idle_nodes_.empty() || idle_nodes_.begin()->round >= round; }
+  // Polls `node` again before the others, unless a poll is in flight.
+  void RepeatPoll(NodeId node);
 
  private:
   // A node's latest poll.

@@ -5,12 +5,18 @@
 #include "base/instrumentation.h"
 
 namespace kaskade {
+namespace {
+
+constexpr int kRepeatDelayDivisor = 16;  // Polls are repeated after this fraction of the time that a round has waited.
+
+}  // namespace
 
 SliceFollower::SliceFollower(const Clock& clock, Network& network, const IndexOptions& options, const ClusterMap& map,
                              HashRange slice, IndexWriter& writer)
     : clock_(clock),
       network_(network),
       options_(options),
+      map_(map),
       slice_(slice),
       writer_(writer),
       rotation_(clock, options, map),
@@ -232,7 +238,8 @@ Round SliceFollower::StartRound() {
 
 TimePoint SliceFollower::Poll() {
   ConfirmRounds();
-  if (clock_.now >= GetNextRoundTime()) StartRound();
+  if (rounds_.empty() && clock_.now >= round_time_ + options_.idle_round_interval) StartRound();
+  if (clock_.now >= repeat_time_) RepeatPolls();
   for (NodeId node = rotation_.TakeNextNode(); node != kNoNode; node = rotation_.TakeNextNode()) {
     if (node >= nodes_.size()) {
       nodes_.resize(node + 1, {FeedWatch(slice_)});
@@ -242,15 +249,24 @@ TimePoint SliceFollower::Poll() {
     network_.Send(MakeNodePeer(node), nodes_[node].watch.MakeRequest(rotation_.GetNewestRound()));
   }
   const TimePoint page_time = fetcher_.Poll(writer_.GetBacklogBytes() < options_.max_copy_backlog_bytes);
-  const TimePoint omission_time = rounds_.empty() ? kNever : rounds_.front().start_time + options_.omission_delay;
-  return std::min({page_time, omission_time, rotation_.GetNextTime(), GetNextRoundTime()});
+  const TimePoint time = std::min(page_time, rotation_.GetNextTime());
+  if (rounds_.empty()) return std::min(time, round_time_ + options_.idle_round_interval);
+  if (repeat_time_ == kNever && rotation_.IsRoundSent(rounds_.front().round)) {
+    repeat_time_ = clock_.now + std::max(options_.min_repeat_delay, GetWaitTime() / kRepeatDelayDivisor);
+  }
+  return std::min({time, repeat_time_, rounds_.front().start_time + options_.omission_delay});
 }
 
-// A group that a round leaves unconfirmed is changing its row or its primary, so its voters are asked again.
-TimePoint SliceFollower::GetNextRoundTime() const {
-  if (rounds_.empty()) return round_time_ + options_.idle_round_interval;
-  if (!rotation_.IsRoundSent()) return kNever;
-  return round_time_ + std::max(options_.min_retry_interval, (round_time_ - rounds_.front().start_time) / 4);
+// A group that a round leaves unconfirmed is changing its row or its primary. Its voters may be the last of the
+// rotation, and without further requests no rotation follows.
+void SliceFollower::RepeatPolls() {
+  repeat_time_ = kNever;
+  for (GroupIndex index = blocking_group_; index < groups_.size(); ++index) {
+    if (group_rounds_[index] >= rounds_.front().round || is_omitted_[index]) continue;
+    KASKADE_COVER("index: polls are repeated");
+    for (const NodeId node : groups_[index].nodes) rotation_.RepeatPoll(node);
+    for (const Member voter : map_.groups[groups_[index].id].voters) rotation_.RepeatPoll(voter.node);
+  }
 }
 
 void SliceFollower::ConfirmRounds() {
@@ -267,6 +283,7 @@ void SliceFollower::ConfirmRounds() {
     blocking_group_ = 0;
     confirmed_round_ = round;
     rounds_.pop_front();
+    repeat_time_ = kNever;
   }
 }
 

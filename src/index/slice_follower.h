@@ -109,11 +109,12 @@ class SliceFollower {
   std::optional<FeedQuery> MakeQuery(NodeId node, GroupId group);
 
   void ConfirmRounds();
-  TimePoint GetNextRoundTime() const;
+  void RepeatPolls();
 
   const Clock& clock_;
   Network& network_;
   const IndexOptions& options_;
+  const ClusterMap& map_;
   const HashRange slice_;
   IndexWriter& writer_;
   PollRotation rotation_;
@@ -132,6 +133,7 @@ class SliceFollower {
 
   std::deque<PendingRound> rounds_;
   TimePoint round_time_ = TimePoint::min();  // The start of the newest.
+  TimePoint repeat_time_ = kNever;           // For the oldest, once all its polls have been sent.
   Round confirmed_round_ = 0;
   GroupIndex blocking_group_ = 0;  // The groups before it do not delay the oldest round.
   Counters counters_;
