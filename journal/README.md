@@ -18,6 +18,7 @@ bug, named after its symptom.
 - [A small first append](first-append.md)
 - [Client latency while groups move](membership-changes.md)
 - [A metadata-only third voter](third-voter.md)
+- [A stand-in that votes before it has the records](log-only-voter.md)
 - [Who reads what before a past member is released](release-verification.md)
 - [A damaged payload in a log tail](damaged-tail.md)
 - [The baseline](baseline.md)

@@ -82,7 +82,8 @@ std::optional<LostGroup> RankSurvivors(GroupId group, const GroupRow& row, const
     const bool is_current =
         IsDamaged(copy) ? copy.last.term + 1 >= row.lineage || copy.last.term == 0 : copy.lineage >= row.lineage;
     const bool is_suspect = IsDamaged(copy) || HasGroupGauge(replies.at(copy.member.node), group, kForkedCopyGauge);
-    return std::tuple(!is_suspect || !has_complete_copy, is_current, copy.last, !IsDamaged(copy), ~copy.missing_count);
+    return std::tuple(!is_suspect || !has_complete_copy, is_current, copy.last, !IsDamaged(copy),
+                      !HasGroupGauge(replies.at(copy.member.node), group, kBackfillGauge), ~copy.missing_count);
   });
   if (lost.survivors.empty()) return lost;
   const GroupInspection& best = lost.survivors[0];
@@ -212,6 +213,10 @@ Status AssessRestarts(AdminClient& client, const ClusterMap& map, const std::vec
   for (const auto& [group, lacks_history] : groups) {
     std::optional<LostGroup> lost = RankSurvivors(group, map.groups[group], copies_by_group[group], replies);
     if (!lost) continue;
+    if (!lost->survivors.empty()) {
+      const NodeId source = lost->survivors[0].member.node;
+      KASKADE_RETURN_IF_ERROR(CheckBackfillIsComplete(source, replies.at(source), group));
+    }
     // A former member may have a better copy than any but a voter's.
     if (!lost->has_surviving_voter) KASKADE_RETURN_IF_ERROR(CheckNodesAreUp(map, nodes, lost_nodes, group));
     lost->lacks_history = lacks_history;

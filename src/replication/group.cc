@@ -19,6 +19,13 @@ constexpr size_t kInspectedKeyCount = 10;
 size_t GetPayloadSize(const ReadRequest& /*request*/) { return 0; }
 size_t GetPayloadSize(const WriteRequest& request) { return request.payload ? request.payload->size() : 0; }
 
+// Rule R: a log-only voter leaves the keys that it lacks to the other voter of the pair, which must have them. The row
+// has one stand-in, and no rollback has made this one log-only after it was promoted as a whole copy.
+bool MayDeferToOtherVoter(const Replica& replica) {
+  return (replica.row().stand_in == replica.context.self.node && replica.has_joined_since_boot) ||
+         KASKADE_PLANTED_BUG("read_from_any_log_only_voter");
+}
+
 }  // namespace
 
 Group::Group(NodeContext& context, StoredGroup stored, const GroupRow& row)
@@ -116,6 +123,7 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                           if (follower_) follower_->HandleCatchUpReply(reply.page, reply.payloads);
                           if (peering_) peering_->HandleCatchUpReply(reply.page);
                           if (former_copy_check_) former_copy_check_->HandleReply(reply.page);
+                          if (backfill_ && replica_.IsLogOnly()) backfill_->HandleReply(reply.page);
                         },
                         [&](BlobRequest& request) { staged_blobs_.HandleRequest(request); },
                         [&](BlobReply& reply) {
@@ -201,14 +209,15 @@ void Group::Sweep() {
 }
 
 TimePoint Group::Poll() {
+  TimePoint deadline = backfill_ || replica_.IsLogOnly() ? PollBackfill() : kNever;
   replica_.SyncRepairsIfComplete();
   if (!deferred_messages_.empty() && replica_.IsRequiredSyncComplete()) {
     for (auto& [header, message] : std::exchange(deferred_messages_, {})) HandleMessage(header, message);
   }
   copy_reporter_.Poll();
   copy_verifier_.Poll();
-  TimePoint deadline = kNever;
-  if (!replica_.HasHistory() && !adopter_.Poll(IsLineageKnownUnstarted(replica_))) deadline = replica_.now() + 1ms;
+  if (!replica_.HasHistory() && !adopter_.Poll(IsLineageKnownUnstarted(replica_)))
+    deadline = std::min(deadline, replica_.now() + 1ms);
   if (former_copy_check_) deadline = std::min(deadline, former_copy_check_->Poll());
   if (peering_) {
     deadline = std::min(deadline, peering_->Poll());
@@ -256,8 +265,14 @@ GroupInspection Group::Inspect() const {
   for (ObjectRecord& record : replica_.context.store.ScanMissing(replica_.group, 0, kInspectedKeyCount)) {
     inspection.missing_keys.push_back(std::move(record.key));
   }
+  // Rule X: it must not start a lineage in place of a whole copy.
+  if (replica_.IsLogOnly() && !IsBackfillProgressing()) inspection.lineage = kDamagedLineage;
   if (follower_) inspection.description = follower_->Describe();
   if (peering_) inspection.description = peering_->Describe();
+  if (const LogOnlyState* state = replica_.log_only.get()) {
+    inspection.description += fmt::format("; log-only, has copied the records through index {} of {}",
+                                          std::min(state->cursor, state->start.index), state->start.index);
+  }
   if (primary_) {
     inspection.description = primary_->HasLiveQuorum() ? "primary, serving" : "primary, without a second live voter";
     if (!replica_.pending_voters().empty()) inspection.description += "; changing its voters";
@@ -331,6 +346,8 @@ Group::Disposition Group::Classify(const ReadRequest& request) const {
   if (peering_) return Disposition::kHold;
   if (primary_) return primary_->IsActivated() ? Disposition::kRun : Disposition::kHold;
   if (request.path == ReadPath::kPrimary || !replica_.IsVoter()) return Disposition::kRefuse;
+  if (replica_.IsLogOnly() && request.path != ReadPath::kConfirm && !MayDeferToOtherVoter(replica_))
+    return Disposition::kRefuse;
   if (follower_->MayAnswerReads() || KASKADE_PLANTED_BUG("read_before_first_append")) return Disposition::kRun;
   return follower_->IsCatchingUp() ? Disposition::kRefuse : Disposition::kHold;
 }
@@ -395,6 +412,18 @@ bool Group::Dispatch(PeerId client, Request&& request, TimePoint deadline) {
       disposition == Disposition::kHold && !has_room ? ReplyCode::kOverloaded : ReplyCode::kNotServing;
   replica_.context.network.Send(client, Reply{replica_.MakeReplyHeader(request.header, code)});
   return true;
+}
+
+TimePoint Group::PollBackfill() {
+  TimePoint deadline = kNever;
+  // A past member's copy is about to be deleted.
+  const bool is_member = replica_.IsVoterOrTarget() || replica_.row().stand_in == replica_.context.self.node;
+  if (replica_.IsLogOnly() && is_member) {
+    if (!backfill_) backfill_ = std::make_unique<Backfill>(replica_);
+    deadline = backfill_->Poll(IsCatchingUp() || (peering_ && peering_->IsCatchingUp()));
+  }
+  if (!replica_.IsLogOnly() || !is_member) backfill_.reset();
+  return deadline;
 }
 
 TimePoint Group::PollHeldRequests() {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "objects/uploads/staged_blobs.h"
+#include "replication/catch_up/backfill.h"
 #include "replication/catch_up/copy_reporter.h"
 #include "replication/election/fence.h"
 #include "replication/election/lineage.h"
@@ -65,6 +66,7 @@ class Group {
   // See Peering::ListAwaitedNodes.
   TargetSet ListAwaitedNodes() const;
   GroupInspection Inspect() const;
+  bool IsBackfillProgressing() const { return replica_.IsLogOnly() && backfill_ && backfill_->IsProgressing(); }
   // Each starts to load what the group points to into the CPU's cache.
   void PrefetchForRead() const;
   void PrefetchForChange() const;
@@ -93,11 +95,13 @@ class Group {
   template <typename Request>
   bool Dispatch(PeerId client, Request&& request, TimePoint deadline);
   TimePoint PollHeldRequests();
+  TimePoint PollBackfill();
 
   Replica replica_;
   // Exactly one of the three roles exists.
   std::unique_ptr<Follower> follower_;
   std::unique_ptr<FormerCopyCheck> former_copy_check_;
+  std::unique_ptr<Backfill> backfill_;
   std::unique_ptr<Peering> peering_;
   std::unique_ptr<Primary> primary_;
   Fence fence_;

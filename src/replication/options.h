@@ -28,7 +28,8 @@ struct GroupOptions {
   uint64_t busy_source_bytes_per_s = 400'000'000;
   uint64_t rack_recovery_bytes_per_s = 5'000'000'000;  // Into one rack, and likewise out of it.
   uint64_t min_rack_share_bytes_per_s = 1'000'000;     // The rack's limit leaves each node at least this.
-  // Between the pages that a node pulls for all groups of which it is the stand-in, unless writes wait for them.
+  // Between the pages that a node pulls for all groups of which it is the stand-in, unless a second voter has
+  // failed.
   Duration stand_in_page_interval = 3ms;
   size_t max_results = 16384;  // Retained request results of one group.
   // A group with a hot key keeps up to 8 times as many, so that it remembers a write through a slow failover.

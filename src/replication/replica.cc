@@ -12,6 +12,7 @@ Replica::Replica(NodeContext& node_context, StoredGroup stored, GroupRow row)
     : context(node_context), group(stored.group), log(node_context, std::move(stored)), row_(std::move(row)) {
   const Term last_term = GetTerm(log.last());
   if (GetBallot(last_term) != 0 && !KASKADE_PLANTED_BUG("boot_ignores_log_term")) promised_term_ = last_term;
+  LoadLogOnlyState(*this);
   payload_floor = LoadPayloadFloor(context.store, group);
   // A write that began before the restart may still need such a blob.
   if (!context.store.ListUnusedBlobs(group).empty()) upload_time = now();
@@ -33,7 +34,7 @@ uint64_t Replica::GetMissingCount() const {
   const uint64_t count = context.store.GetMissingCount(group);
   if (count != 0) return count;
   const bool is_durable = !has_unsynced_repairs_ && context.store.GetDurableSequence() >= repair_sequence_;
-  return is_durable && context.store.IsAudited(group) ? 0 : 1;
+  return is_durable && !IsLogOnly() && context.store.IsAudited(group) ? 0 : 1;
 }
 
 void Replica::MergeRow(const GroupRow& row) {
@@ -83,7 +84,7 @@ void Replica::RepairTail(std::span<const LogEntry> entries) {
 void Replica::RepairPayload(const ObjectRecord& record, const Bytes& payload) {
   LowerPayloadFloor(*this, record.position.index);
   context.store.RepairPayload(group, record.key, record.position, payload);
-  has_unsynced_repairs_ = true;
+  CountUnsyncedRepair();
 }
 
 Sequence Replica::SyncRepairs() {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <utility>
 
 #include "map/quorum.h"
+#include "replication/catch_up/log_only.h"
 #include "replication/log/log.h"
 #include "replication/node_context.h"
 
@@ -39,6 +41,9 @@ class Replica {
   bool HasOpenPromise() const { return promised_term_ > row_.term; }
   // Whether the log belongs to the group's history. If not, it counts for nothing until a full catch-up.
   bool HasHistory() const { return log.lineage() == row_.lineage; }
+  bool IsLogOnly() const { return log_only != nullptr; }
+  // Returns the index through which this copy may lack records.
+  LogIndex GetLogOnlyIndex() const { return log_only ? log_only->start.index : 0; }
   // Rule O: whether its disk is known to hold every committed entry that it has acknowledged.
   bool IsTrusted() const { return context.disk_trust.IsTrusted(group); }
   // Rule O: whether it has caught up durably with any primary since the boot.
@@ -68,8 +73,8 @@ class Replica {
   // Returns the nodes of the live `voters` other than this member.
   TargetSet ListOtherLiveNodes(const VoterSet& voters) const;
 
-  // Counts a repair that is not yet durable or an unchecked file as missing, because past members delete their copies
-  // and operators stop other holders once this is 0.
+  // Counts a repair that is not yet durable, an unchecked file or a pending backfill as missing, because past members
+  // delete their copies and operators stop other holders once this is 0.
   uint64_t GetMissingCount() const;
 
   // Both drop the pending mark. The first requires AddsToRow(row(), row).
@@ -94,6 +99,7 @@ class Replica {
   void RepairTail(std::span<const LogEntry> entries);
   // Takes `record` out of the missing set. See Store::RepairPayload.
   void RepairPayload(const ObjectRecord& record, const Bytes& payload);
+  void CountUnsyncedRepair() { has_unsynced_repairs_ = true; }
   // Returns the sequence at which all repaired payloads are durable.
   Sequence SyncRepairs();
   // Calls SyncRepairs once the missing set is empty.
@@ -121,6 +127,8 @@ class Replica {
   TimePoint upload_time = TimePoint::min();    // Of the latest request for a blob that no write has used yet.
   bool may_have_copied_records = true;         // Rule C: past the commit index. See FindCopiedRecord.
   uint64_t time_floor_tag = 0;                 // Rule M: the highest tag of a TimeFloorNotice that was stored.
+  std::unique_ptr<LogOnlyState> log_only;      // Null unless the copy is log-only.
+  bool has_joined_since_boot = false;          // See JoinLog.
   LogIndex payload_floor = 0;                  // See SetPayloadFloor.
   std::optional<Epoch> diverged_lineage;       // Set by MarkDiverged.
   // Rule C: the nodes that the row omits and that still hold a copy, with the time at which that knowledge expires.

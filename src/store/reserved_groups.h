@@ -15,7 +15,9 @@ inline constexpr GroupId kQuarantineGroup = UINT32_MAX - 3;
 inline constexpr GroupId kExpiringQuarantineGroup = UINT32_MAX - 4;
 // Rule S: the versions that a salvage has found without proof of their commit.
 inline constexpr GroupId kUnprovenGroup = UINT32_MAX - 5;
+// Rule C: the states of the copies that are or were log-only. It exists only while there is one.
+inline constexpr GroupId kLogOnlyGroup = UINT32_MAX - 6;
 
-inline constexpr bool IsPlacementGroup(GroupId group) { return group < kUnprovenGroup; }
+inline constexpr bool IsPlacementGroup(GroupId group) { return group < kLogOnlyGroup; }
 
 }  // namespace kaskade

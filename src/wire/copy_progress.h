@@ -22,10 +22,19 @@ inline constexpr const char* kDurableEntryGauges = "durable_entry";
 inline constexpr const char* kNoLineageGauge = "group_without_lineage";
 // Likewise, if the copy may hold records of another history than its group's.
 inline constexpr const char* kForkedCopyGauge = "group_with_forked_copy";
+// Likewise, if the copy is log-only and its backfill progresses. Without progress, such a copy is shown as damaged.
+inline constexpr const char* kBackfillGauge = "group_with_backfill";
 
 inline bool HasGroupGauge(const InspectReply& reply, GroupId group, const char* name) {
   return std::ranges::any_of(reply.gauges,
                              [&](const Counter& gauge) { return gauge.value == group && gauge.name == name; });
+}
+
+// Fails if the copy of `group` in the `reply` of `node` cannot start a lineage yet, but soon will.
+inline Status CheckBackfillIsComplete(NodeId node, const InspectReply& reply, GroupId group) {
+  if (!HasGroupGauge(reply, group, kBackfillGauge)) return {};
+  return {StatusCode::kUnavailable, "node " + std::to_string(node) + " has the newest log of group " +
+                                        std::to_string(group) + ", but still copies its older records; try again"};
 }
 
 inline std::string MakePositionGaugeName(GroupId group, const char* name, const char* field) {

@@ -45,6 +45,8 @@ struct Append {
 
 struct AppendReply {
   enum class State : uint8_t { kMatched, kMismatched, kCatchingUp };
+  // Added to `missing_count` by a log-only copy (rule C), which cannot count what it lacks.
+  static constexpr uint64_t kLogOnlyFlag = uint64_t{1} << 61;
 
   GroupHeader header;
   State state = State::kMatched;
@@ -73,7 +75,7 @@ struct Report {
   std::vector<LogEntry> tail;        // Follows `tail_previous`; may end before `last` if it answers a ReportRequest.
   bool tail_starts_at_base = false;  // The voter has no earlier entry in memory.
   uint32_t round = 0;                // Of the ReportRequest, or 0.
-  uint64_t reserved = 0;
+  LogIndex log_only_index = 0;       // Rule C: the voter may lack the records through this index.
 };
 
 // The form in which release 34df209 sends an untrusted report in a cluster without takeovers.
@@ -99,8 +101,14 @@ struct ReportRequest {
   uint32_t round = 0;
 };
 
+// As the `previous_applied` of a CatchUpRequest, it marks that of a backfill, whose sender follows the log itself. As
+// the `cursor` too, it asks only for the source's snapshot.
+inline constexpr LogIndex kEndOfLog = (LogIndex{1} << 62) - 1;
+
 // Rule C. Asks for a page of the compacted log.
 struct CatchUpRequest {
+  bool IsBackfill() const { return previous_applied == kEndOfLog && cursor != kEndOfLog; }
+
   GroupHeader header;
   uint64_t tag = 0;
   LogIndex cursor = 0;            // The end of the previous page.
@@ -110,7 +118,8 @@ struct CatchUpRequest {
 struct CatchUpReply {
   GroupHeader header;
   uint64_t tag = 0;
-  LogIndex after_index = 0;           // `records` is every record after this index, through the last one's.
+  LogIndex after_index =
+      0;  // `records` is every record after this index, through the last one's. A log-only source raises it.
   std::vector<ObjectRecord> records;  // In index order.
   bool is_last = false;               // No record follows.
   GroupSnapshot snapshot;             // Of the source. The last page has its results, and a first one its term ends.

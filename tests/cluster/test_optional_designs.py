@@ -32,3 +32,21 @@ def test_stand_in_votes_without_old_payloads_and_leaves_when_the_node_returns(st
     cluster.wait_until_clean()
     wait_until(lambda: cluster.run_json("locate", "old")["stand_in"] is None, "the stand-in is removed")
     assert cluster.get_object("new") == b"new payload"
+
+
+def test_groups_outlive_a_second_failure_right_after_their_stand_ins_vote(start_cluster):
+    cluster = start_cluster(nodes=8, racks=4, groups=4, eviction_delay_ms=500)
+    with cluster.run_verified_load(preload_objects=40_000, sizes=[{"bytes": 16}]):
+        cluster.apply_fault("kill", "rack:0")
+
+        def get_row_with_stand_in():
+            rows = [row for row in cluster.explain_groups(4) if any(node % 4 == 0 for node in row["targets"])]
+            return rows[0] if all(row["stand_in"] in row["voters"] for row in rows) else None
+
+        row = wait_until(get_row_with_stand_in, "every stand-in is a voter")
+        cluster.apply_fault("kill", f"node:{row['primary']}")
+        cluster.wait_for_node(row["primary"], up=False)
+        cluster.put_object("new", b"new payload")
+        cluster.apply_fault("restart", "all")
+        cluster.wait_until_clean()
+    assert cluster.get_object("new") == b"new payload"

@@ -1,4 +1,4 @@
-"""What a drain and a node's return cost in redundancy and in reads."""
+"""A drain does not lower the redundancy."""
 
 import os
 
@@ -27,8 +27,8 @@ def test_any_rack_may_stop_during_a_throttled_drain(start_cluster):
 
     wait_until(has_incomplete_successor, "the successor follows the log and lacks payloads")
     for rack in range(3):
-        wait_until(lambda: cluster.run("ok-to-stop", f"rack:{rack}", check=False).returncode == 0, "ok-to-stop approves")
+        wait_until(lambda: cluster.run("ok-to-stop", f"rack:{rack}", check=False).returncode == 0, "an approval")
         assert get_row(cluster)["voters"] == voters
     cluster.run("throttle", 0)
-    wait_until(lambda: cluster.run("safe-to-destroy", f"node:{drained_node}", check=False).returncode == 0, "it is empty")
+    wait_until(lambda: not cluster.run("safe-to-destroy", f"node:{drained_node}", check=False).returncode, "the end")
     assert drained_node not in get_row(cluster)["voters"]

@@ -122,7 +122,8 @@ bool DiskDamage::DamageGroups(NodeProcess& node) {
   MemoryImage image = node.GetImage();
   cluster_.rolled_back_disk.emplace(cluster_.GetMap().GetMember(node.GetNodeId()), image);
   KASKADE_TRACE(cluster_.environment, "FAULT n{} loses parts of its index", node.GetNodeId());
-  std::erase_if(image.groups, [&](const auto& /*group*/) { return random.DrawFlag(0.2); });
+  // A store loses that group altogether only with its whole index, which damages every group.
+  std::erase_if(image.groups, [&](const auto& group) { return random.DrawFlag(0.2) && group.first != kLogOnlyGroup; });
   for (auto& [id, group] : image.groups) {
     if (id >= kLossMarkGroup || random.DrawFlag(0.3)) continue;
     group.snapshot.lineage = kDamagedLineage;

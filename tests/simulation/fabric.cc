@@ -124,6 +124,10 @@ void Fabric::Send(Process& sender, PeerId peer, Message message) {
   if (receiver != nullptr && OpenLink(sender, *receiver)) {
     arrival_time = DrawArrivalTime(GetLink(sender, *receiver), message);
   }
+  const auto* page_request = std::get_if<CatchUpRequest>(&message);
+  if (page_request != nullptr && page_request->IsBackfill() && environment_.AreFaultsActive() &&
+      environment_.random.DrawFlag(environment_.scenario.backfill_loss_probability))
+    arrival_time.reset();
   if (environment_.is_tracing && IsTraced(message)) {
     const std::chrono::duration<double, std::milli> arrival = arrival_time.value_or(kNever).time_since_epoch();
     KASKADE_TRACE(environment_, "{}>{} {} {}", Describe(sender.GetId()), Describe(peer), Describe(message),

@@ -2,10 +2,26 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "map/retained_key.h"
+#include "replication/catch_up/log_only.h"
 #include "simulation/describe.h"
+#include "store/reserved_groups.h"
 
 namespace kaskade::simulation {
+namespace {
+
+// Returns the index through which the copy of `group` says that it may lack records. A rebuild must lack none.
+LogIndex FindLogOnlyIndex(const MemoryImage& image, GroupId group) {
+  const MemoryGroup* marks = image.FindGroup(kLogOnlyGroup);
+  const MemoryGroup* copy = image.FindGroup(group);
+  const MemoryObject* mark = marks != nullptr ? marks->FindObject(fmt::format("log-only {}", group)) : nullptr;
+  if (mark == nullptr || (copy != nullptr && copy->snapshot.lineage >= kDamagedLineage)) return 0;
+  const LogOnlyState state = Decode<LogOnlyState>(mark->stored.record.metadata).value();
+  return state.is_complete ? 0 : state.start.index;
+}
+
+}  // namespace
 
 Invariants::Invariants(Cluster& cluster) : cluster_(cluster), logs_(cluster.environment.scenario.monitor.group_count) {
   cluster.fabric.AddObserver(std::bind_front(&Invariants::HandleMessage, this));
@@ -34,6 +50,8 @@ void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const Lo
 }
 
 void Invariants::HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) {
+  if (group == kLogOnlyGroup && Decode<LogOnlyState>(record.metadata).value().is_complete)
+    CheckBackfilledCopy(node, static_cast<GroupId>(record.position.index - 1));
   if (group >= logs_.size()) return;  // A node's own record in a reserved group.
   KASKADE_TRACE(cluster_.environment, "n{} installs G{} {}", node, group, Describe(record));
   const LogEntry* committed = logs_[group].FindEntry(record.position);
@@ -59,8 +77,10 @@ void Invariants::HandleInstallSnapshot(NodeId node, GroupId group, const GroupSn
 void Invariants::CheckCopiedRecords(NodeId node, GroupId group, const GroupSnapshot& snapshot) const {
   if (snapshot.lineage != 0 || node == cluster_.late_node) return;
   const MemoryGroup* copy = cluster_.nodes[node].GetImage().FindGroup(group);
+  // CheckBackfilledCopy covers the records through that index.
+  const LogIndex log_only_index = FindLogOnlyIndex(cluster_.nodes[node].GetImage(), group);
   for (const auto& [key, record] : logs_[group].GetRecords()) {
-    if (record->position.index > snapshot.applied.index) continue;
+    if (record->position.index > snapshot.applied.index || record->position.index <= log_only_index) continue;
     const MemoryObject* object = copy != nullptr ? copy->FindObject(key) : nullptr;
     const bool is_absent = object == nullptr || object->stored.record.kind == EntryKind::kDelete;
     if (is_absent ? record->kind == EntryKind::kDelete : object->stored.record == *record) continue;
@@ -230,6 +250,23 @@ void Invariants::CheckCommittedPayload(GroupId group, const ObjectRecord& record
   if (is_listed(cluster_.destroyed_payloads)) return;
   if (is_listed(cluster_.damaged_sole_copies) && cluster_.HasUntrustedStart()) return;
   CheckPayloadCopies(group, record);
+}
+
+void Invariants::CheckBackfilledCopy(NodeId node, GroupId group) const {
+  if (IsLost(group) || node == cluster_.late_node) return;
+  const MemoryGroup& copy = *cluster_.nodes[node].GetImage().FindGroup(group);
+  std::map<std::string, const ObjectRecord*> expected_records;
+  for (const LogEntry& entry : logs_[group].GetEntries()) {
+    if (entry.index() > copy.snapshot.applied.index) break;
+    entry.VisitChanges([&](const ObjectRecord& record) { expected_records[record.key] = &record; });
+  }
+  for (const auto& [key, record] : expected_records) {
+    const MemoryObject* object = copy.FindObject(key);
+    const bool may_be_purged =
+        record->kind == EntryKind::kDelete && record->position.index <= copy.snapshot.purge_horizon;
+    if (object != nullptr ? object->stored.record.position.index < record->position.index : !may_be_purged)
+      throw Failure("incomplete backfill: n{} lacks {} of G{}", node, Describe(*record), group);
+  }
 }
 
 void Invariants::CheckAllPayloadsPeriodically() {

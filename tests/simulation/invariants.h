@@ -65,6 +65,8 @@ class Invariants final : public StoreObserver {
   void CheckAcknowledgedCopies(const NodeProcess& primary, GroupId group, const ObjectRecord& record) const;
   // Like CheckPayloadCopies, but a destroyed payload may commit as long as it is not acknowledged.
   void CheckCommittedPayload(GroupId group, const ObjectRecord& record) const;
+  // Rule C: a copy whose backfill is complete has the newest record of each key, or may have purged its tombstone.
+  void CheckBackfilledCopy(NodeId node, GroupId group) const;
   void CheckAllPayloadsPeriodically();
   bool IsLost(GroupId group) const { return cluster_.lost_groups.contains(group); }
 

@@ -269,6 +269,31 @@ void FocusOnThrottledRecovery(KeyedRandom& random, Scenario& scenario) {
   GetWeight(scenario, FaultKind::kRetarget) = 20;
 }
 
+// Nodes are evicted at once, and their stand-ins stay log-only through the next faults.
+void FocusOnLogOnlyVoters(KeyedRandom& random, Scenario& scenario) {
+  scenario.node_count = random.DrawInteger(4, 6);
+  scenario.rack_count = random.DrawInteger(3, scenario.node_count);
+  scenario.monitor.initial_node_count = scenario.node_count;
+  scenario.monitor.stand_in_voters = true;
+  scenario.monitor.eviction_delay = random.DrawDuration(1ms, 50ms);
+  scenario.node.group.max_retained_bytes = 1;
+  scenario.node.group.catch_up_page_records = 1;
+  scenario.node.group.stand_in_page_interval = random.DrawDuration(10ms, 500ms);
+  scenario.node.group.tombstone_retention = 1;
+  scenario.node.group.sweep_interval = random.DrawDuration(5ms, 50ms);
+  scenario.fault_time = 4s;
+  scenario.backfill_loss_probability = random.DrawOneOf({0.0, 0.5, 1.0});
+  scenario.monitor.retarget_delay = random.DrawOneOf<Duration>({500ms, 5s});
+  scenario.monitor.max_down_percent = 100;
+  scenario.read_probe_probability = random.DrawOneOf({0.03, 0.3});
+  scenario.max_fault_duration = random.DrawDuration(1s, 4s);
+  scenario.fault_gap = random.DrawDuration(100ms, 800ms);
+  for (const FaultKind kind :
+       {FaultKind::kKill, FaultKind::kAppointPrimary, FaultKind::kOfferBallot, FaultKind::kCutLink})
+    GetWeight(scenario, kind) = random.DrawOneOf({5, 20});
+  GetWeight(scenario, FaultKind::kDamageGroups) = random.DrawOneOf({0, 10});
+}
+
 // etcd is restored while at most f witnesses lose their state. The sequences that it loses would reveal rollbacks.
 void AddEtcdRestores(KeyedRandom& random, Scenario& scenario) {
   scenario.restores_etcd = scenario.hides_rollbacks = true;
@@ -400,6 +425,7 @@ Scenario DrawScenario(uint32_t seed) {
     FocusOnTakeovers(fork, scenario);
     GetWeight(scenario, FaultKind::kDestroyVoters) = 40;
   }
+  if (KeyedRandom fork = random.Fork("log-only voters"); fork.DrawFlag(0.15)) FocusOnLogOnlyVoters(fork, scenario);
   if (KeyedRandom fork = random.Fork("etcd restore"); fork.DrawFlag(0.3)) {
     AddEtcdRestores(fork, scenario);
     if (fork.DrawFlag(0.4)) FocusOnBallots(fork, scenario);

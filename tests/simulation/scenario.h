@@ -87,6 +87,7 @@ struct Scenario {
   // By message type, while faults are active.
   std::array<double, kMessageTypeCount> loss_probabilities{};
   std::array<double, kMessageTypeCount> delay_probabilities{};
+  double backfill_loss_probability = 0;  // For the requests of backfills, in addition.
   // That a message which marks a narrow window, such as peering, starts a fault at its sender or receiver.
   double trigger_probability = 0;
   double etcd_failure_probability = 0;

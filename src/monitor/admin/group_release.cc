@@ -90,8 +90,9 @@ Result<ReleasePlan> PlanRelease(const ClusterMap& map, const std::vector<GroupId
     };
     const auto best = std::ranges::max_element(copies, {}, [&](const GroupInspection& copy) {
       return std::tuple(KASKADE_PLANTED_BUG("release_from_any_voter") ? LogPosition() : copy.last, !is_damaged(copy),
-                        ~copy.missing_count);
+                        !HasGroupGauge(replies.at(copy.member.node), group, kBackfillGauge), ~copy.missing_count);
     });
+    KASKADE_RETURN_IF_ERROR(CheckBackfillIsComplete(best->member.node, replies.at(best->member.node), group));
     if (is_damaged(*best)) {
       plan.damaged_groups.push_back(group);
     } else {

@@ -25,8 +25,9 @@ auto RankVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId 
   const bool is_flapping = builder.GetLedger(voter.node).flap_count > 1 && reports.IsOnProbation(voter.node);
   // After a cold start every voter is returning, and the preferred primary keeps the load even.
   const bool is_preferred = is_returning && voter.node == builder.GetRow(group).targets[0];
-  return std::tuple(!builder.IsCurrent(voter), !record.up, record.slow, is_returning, !is_acting, !is_current,
-                    record.full, is_flapping || reports.IsDisplaced(voter.node), !is_preferred);
+  const bool may_be_log_only = voter.node == builder.GetRow(group).stand_in && !is_current && !is_acting;
+  return std::tuple(!builder.IsCurrent(voter), !record.up, may_be_log_only, record.slow, is_returning, !is_acting,
+                    !is_current, record.full, is_flapping || reports.IsDisplaced(voter.node), !is_preferred);
 }
 
 // Rule T. Whether the other voters have replaced the failed primary, or are about to. A term from the monitor would
@@ -62,7 +63,10 @@ std::optional<Member> FindHealthierVoter(const EpochBuilder& builder, const Repo
     if (!builder.IsLive(voter) || record.incarnation == Incarnation(builder.GetEpoch())) continue;
     // A voter that is to leave the group cannot do so as its primary.
     if (!primary.slow && !Contains(row.targets, voter.node)) continue;
-    if (knows_followers && !reports.IsListed(group, &GroupHealth::current_voters, voter.node)) continue;
+    // A stand-in is listed only once it has all records.
+    if ((knows_followers || voter.node == row.stand_in) &&
+        !reports.IsListed(group, &GroupHealth::current_voters, voter.node))
+      continue;
     if (GetImpairment(record) < GetImpairment(builder.GetNode(best.node))) best = voter;
   }
   return best == row.primary ? std::nullopt : std::optional(best);

@@ -77,6 +77,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
         next_sweep_time_(clock.now) {
     if (map.HasVersion(ClusterVersion::kUpgradedServers)) store.EnableCommitProofs();
     context_.quarantine.Load(recovered_groups);
+    MarkUncertainBackfills(store, recovered_groups);
     MarkLostGroups(map, self.node, store, recovered_groups);
     // A group that this node leads starts its peering in its constructor, which reads `disk_trust`.
     disk_trust.Start(ListBootGroups(map, self.node, recovered_groups));
@@ -288,6 +289,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
       reply.groups.push_back(group->Inspect());
       if (group->replica().log.FindDamagedAfter(0) != nullptr) reply.gauges.push_back({kDamagedTailGauge, group_id});
       if (group->replica().log.lineage() == kNoLineage) reply.gauges.push_back({kNoLineageGauge, group_id});
+      if (group->IsBackfillProgressing()) reply.gauges.push_back({kBackfillGauge, group_id});
       if (MayHoldForkedWrites(group->replica())) reply.gauges.push_back({kForkedCopyGauge, group_id});
       const std::optional<LogPosition> newest = FindRecordPastLog(group->replica());
       if (newest && !KASKADE_PLANTED_BUG("ignore_unfinished_catch_up")) {
@@ -380,6 +382,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     blob_fetcher_.CancelGroup(group_id);
     context_.store.DeleteGroup(group_id);
     EraseForkMark(context_.store, group_id);
+    EraseLogOnlyMark(context_.store, group_id);
     context_.disk_trust.MarkTrusted(group_id);
   }
 

@@ -49,7 +49,7 @@ void FeedPageServer::RunStep(std::shared_ptr<Job> job, size_t limit) {
   const FeedQuery& query = job->request.queries[job->query_index];
   const Duration previous_cost = poll_cost_;
   poll_cost_ += ScanBudget::kCopyCost;
-  if (std::optional<FeedPage> page = StartPage(query.group)) {
+  if (std::optional<FeedPage> page = StartPage(query)) {
     page->after_index = query.after_index;
     page->unix_us = context_.clock.unix_us;
     if (page->after_index < page->through_index) ScanRecords(*job, limit, *page);
@@ -60,9 +60,10 @@ void FeedPageServer::RunStep(std::shared_ptr<Job> job, size_t limit) {
   context_.network.Send(job->consumer, std::move(job->reply));
 }
 
-std::optional<FeedPage> FeedPageServer::StartPage(GroupId group_id) const {
-  Group* group = groups_.Find(group_id);
+std::optional<FeedPage> FeedPageServer::StartPage(const FeedQuery& query) const {
+  Group* group = groups_.Find(query.group);
   if (group == nullptr || !IsFeedEligible(*group) || group->IsCatchingUp()) return std::nullopt;
+  if (query.after_index < group->replica().GetLogOnlyIndex()) return std::nullopt;
   // An interrupted catch-up has replaced records by some past the applied index. A page would omit their keys.
   if (FindCopiedRecord(group->replica()) && !KASKADE_PLANTED_BUG("feed_serves_copied_records")) return std::nullopt;
   return MakeEmptyPage(group->replica());

@@ -30,7 +30,7 @@ class FeedPageServer {
   // Adds the page for the job's current query, and then replies or queues the job again.
   void RunStep(std::shared_ptr<Job> job, size_t limit);
   // Returns nothing unless this node may be the source of `group_id`.
-  std::optional<FeedPage> StartPage(GroupId group_id) const;
+  std::optional<FeedPage> StartPage(const FeedQuery& query) const;
   void ScanRecords(Job& job, size_t limit, FeedPage& page);
 
   NodeContext& context_;

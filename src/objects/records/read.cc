@@ -65,7 +65,10 @@ void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, boo
       reply.record = stored->record;
       stored->record.key = std::move(key);
     } else {
-      reply.record = {.position = {0, replica.log.purge_horizon()}, .kind = EntryKind::kDelete};
+      // A log-only copy knows only that the key is unchanged since its start, so any other answer must win.
+      const bool defers = replica.IsLogOnly() && !KASKADE_PLANTED_BUG("log_only_claims_absence");
+      if (defers) KASKADE_COVER("read: a log-only voter lacks the key");
+      reply.record = {.position = {0, defers ? 0 : replica.log.purge_horizon()}, .kind = EntryKind::kDelete};
     }
     reply.committed = true;
   }

@@ -12,13 +12,16 @@ namespace kaskade {
 using Verdict = HistoryVerifier::Verdict;
 
 CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation, bool urgent)
-    : replica_(replica),
-      urgent_(urgent),
-      is_new_stand_in_(replica.row().stand_in == replica.context.self.node && replica.log.last().index == 0 &&
-                       replica.context.store.ScanByIndex(replica.group, 0, 1).empty()),
-      reader_(replica, source, source_incarnation) {
+    : replica_(replica), urgent_(urgent), reader_(replica, source, source_incarnation) {
   ++replica_.context.counters.catch_ups;
-  replica_.HasHistory() ? StartPass(verifier_.start_index()) : StartRebuild();
+  if (MayJoinLog(replica_)) {
+    state_ = State::kJoiningLog;
+    StartPass(kEndOfLog);
+  } else if (replica_.HasHistory()) {
+    StartPass(verifier_.start_index());
+  } else {
+    StartRebuild();
+  }
 }
 
 void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
@@ -38,12 +41,24 @@ TimePoint CatchUp::Poll() {
     }
     state_ = State::kCopying;
   }
-  return reader_.RequestPage(cursor_, GetPriority(), AcceptsPayloads());
+  const bool is_urgent = urgent_ || state_ == State::kJoiningLog;
+  return reader_.RequestPage(cursor_, is_urgent ? PageReader::Priority::kUrgent : PageReader::ChoosePriority(replica_),
+                             !is_urgent && AcceptsPayloads());
 }
 
 bool CatchUp::HandlePage(const CatchUpReply& page, const PackedPayloads& payloads) {
   const GroupLog& log = replica_.log;
+  if (state_ == State::kJoiningLog) {
+    JoinLog(replica_, page.snapshot);
+    state_ = State::kDone;
+    return false;
+  }
   state_ = State::kCopying;
+  if (OmitsRecords(page)) {
+    next_request_time_ = replica_.now() + replica_.options().resend_interval;
+    reader_.ReleaseSlot();
+    return false;
+  }
   const Verdict verdict = verifier_.VerifyPage(page);
   if (verdict == Verdict::kDiverged) {
     MarkDiverged(replica_);
@@ -73,7 +88,8 @@ bool CatchUp::HandlePage(const CatchUpReply& page, const PackedPayloads& payload
     return false;
   }
   if (page.is_last && !HandleLastPage(page)) return false;
-  AdvanceCursor(page);
+  KASKADE_COVER("catch-up: several pages");
+  cursor_ = {page.records.empty() ? cursor_.index : page.records.back().position.index, page.snapshot.applied.index};
   return true;
 }
 
@@ -99,7 +115,7 @@ bool CatchUp::HandleLastPage(const CatchUpReply& page) {
   reader_.ReleaseSlot();
   // Only a new pass finds the records whose tombstones the source has purged.
   const bool is_repeat_due = needs_rebuild_ && replica_.now() >= pass_time_ + replica_.options().full_voter_timeout;
-  if (!is_repeat_due && !installer_.HasSpaceForRecords()) {
+  if (!is_repeat_due && !HasSpaceForRecords(replica_, urgent_)) {
     state_ = State::kAwaitingSpace;
     return true;
   }
@@ -121,34 +137,16 @@ void CatchUp::CheckPurgeHorizon(const CatchUpReply& page) {
   if (!IsRebuilding(log)) log.RaisePurgeHorizon(std::min(purge_horizon, log.commit_index()));
 }
 
-void CatchUp::AdvanceCursor(const CatchUpReply& page) {
-  KASKADE_COVER("catch-up: several pages");
-  if (!page.records.empty()) cursor_.index = page.records.back().position.index;
-  unpaced_record_count_ -= unpaced_record_count_ >= page.records.size() ? page.records.size() : 0;
-  if (page.after_index != 0) {
-    unpaced_record_count_ += std::max(page.snapshot.applied.index, cursor_.previous_applied) - cursor_.previous_applied;
-  }
-  cursor_.previous_applied = page.snapshot.applied.index;
-}
-
-// A stand-in is a precaution while two other voters are live and not slow. Otherwise writes wait for it.
-PageReader::Priority CatchUp::GetPriority() const {
-  const NodeContext& context = replica_.context;
-  const auto is_healthy = [&](Member voter) {
-    return voter != context.self && context.map.IsLive(voter) && !context.map.GetNode(voter.node).slow;
-  };
-  if (urgent_) return PageReader::Priority::kUrgent;
-  const bool is_paced = replica_.row().stand_in == context.self.node &&
-                        unpaced_record_count_ < context.options.catch_up_page_records &&
-                        std::ranges::count_if(replica_.row().voters, is_healthy) >= 2;
-  return is_paced ? PageReader::Priority::kPaced : PageReader::Priority::kNormal;
+bool CatchUp::OmitsRecords(const CatchUpReply& page) const {
+  const LogIndex held_index = IsRebuilding(replica_.log) ? 0 : replica_.log.commit_index();
+  return page.after_index > std::max(cursor_.index, held_index) && !KASKADE_PLANTED_BUG("catch_up_from_log_only");
 }
 
 // One pass over records and payloads costs a third of two, but delays the metadata (journal/refill.md). So the group
 // must not need this member to serve, and the member must lack and want all those payloads.
 bool CatchUp::AcceptsPayloads() const {
   const NodeContext& context = replica_.context;
-  return !urgent_ && replica_.ListOtherLiveNodes(replica_.row().voters).size() >= 2 &&
+  return replica_.ListOtherLiveNodes(replica_.row().voters).size() >= 2 &&
          Contains(replica_.row().targets, context.self.node) && context.store.GetSpaceState() == SpaceState::kNormal;
 }
 
@@ -187,10 +185,14 @@ void CatchUp::Finish(GroupSnapshot snapshot) {
     KASKADE_COVER("catch-up: install snapshot");
     if (KASKADE_PLANTED_BUG("catch_up_without_results")) snapshot.results.clear();
     if (!was_rebuilding) snapshot.purge_horizon = std::max(snapshot.purge_horizon, log.purge_horizon());
+    // The source still had the tombstones after this copy's cursor.
+    if (!was_rebuilding && log.keeps_tombstones) snapshot.purge_horizon = log.purge_horizon();
     log.InstallSnapshot(snapshot);
-    if (was_rebuilding) EraseForkMark(replica_.context.store, replica_.group);
+    if (was_rebuilding) {
+      EraseForkMark(replica_.context.store, replica_.group);
+      EraseLogOnlyState(replica_);
+    }
   }
-  if (is_new_stand_in_) SetPayloadFloor(replica_, snapshot.applied.index);
   ClearSkipMark(replica_);
   state_ = State::kDone;
   reader_.ReleaseSlot();

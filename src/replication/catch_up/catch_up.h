@@ -26,6 +26,7 @@ class CatchUp {
 
  private:
   enum class State : uint8_t {
+    kJoiningLog,  // A new stand-in asks only for the snapshot. See JoinLog.
     kCopying,
     kAwaitingQuarantine,  // It requests the current page again once the quarantine has copied what that displaces.
     kAwaitingSpace,  // A pass that skipped records has reached the source's newest one, and follows the later ones.
@@ -36,8 +37,8 @@ class CatchUp {
   bool HandlePage(const CatchUpReply& page, const PackedPayloads& payloads);
   bool HandleLastPage(const CatchUpReply& page);
   void CheckPurgeHorizon(const CatchUpReply& page);
-  void AdvanceCursor(const CatchUpReply& page);
-  PageReader::Priority GetPriority() const;
+  // Whether `page` starts after records that this copy needs, since its source is log-only.
+  bool OmitsRecords(const CatchUpReply& page) const;
   bool AcceptsPayloads() const;
   void StartPass(LogIndex after_index);
   void StartRebuild();
@@ -46,7 +47,6 @@ class CatchUp {
 
   Replica& replica_;
   const bool urgent_;
-  const bool is_new_stand_in_;  // It has no record yet, and copies no payload.
   PageReader reader_;
   HistoryVerifier verifier_{replica_};
   RecordInstaller installer_{replica_, urgent_};
@@ -57,8 +57,6 @@ class CatchUp {
   LogIndex rebuild_start_index_ = 0;
   TimePoint pass_time_ = replica_.now();  // When the pass was started or last repeated.
   TimePoint next_request_time_;
-  // The entries that the source has applied meanwhile, less the records received. Pacing must not let it get away.
-  uint64_t unpaced_record_count_ = 0;
 };
 
 }  // namespace kaskade

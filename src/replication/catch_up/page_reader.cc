@@ -21,6 +21,18 @@ bool LacksTimeFloor(const Replica& replica, const CatchUpReply& page) {
 
 }  // namespace
 
+// The group waits for its primary. A stand-in's records are a precaution while two other voters are live and not slow.
+PageReader::Priority PageReader::ChoosePriority(const Replica& replica) {
+  const NodeContext& context = replica.context;
+  const GroupRow& row = replica.row();
+  if (row.primary == context.self) return Priority::kUrgent;
+  const auto is_healthy = [&](Member voter) {
+    return voter != context.self && context.map.IsLive(voter) && !context.map.GetNode(voter.node).slow;
+  };
+  const bool is_paced = row.stand_in == context.self.node && IsQuorum(std::ranges::count_if(row.voters, is_healthy));
+  return is_paced ? Priority::kPaced : Priority::kNormal;
+}
+
 TimePoint PageReader::RequestPage(PageCursor cursor, Priority priority, bool accepts_payloads) {
   NodeContext& context = replica_.context;
   if (!TryTakeSlot(priority) || (priority != Priority::kUrgent && context.store.IsBacklogged()))

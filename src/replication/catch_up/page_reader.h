@@ -29,6 +29,8 @@ class PageReader {
     kPaced,  // Also obeys GroupOptions::stand_in_page_interval.
   };
 
+  static Priority ChoosePriority(const Replica& replica);
+
   PageReader(Replica& replica, Member source, Incarnation source_incarnation)
       : replica_(replica), source_(source), source_incarnation_(source_incarnation) {}
   PageReader(const PageReader&) = delete;

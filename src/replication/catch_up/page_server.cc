@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
+#include "replication/log/divergence.h"
 #include "store/time_floor.h"
 
 namespace kaskade {
@@ -18,6 +19,10 @@ void SendTimeFloor(Replica& replica, Member receiver, const CatchUpReply& page) 
 std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& request, size_t max_count,
                                      size_t max_record_bytes, size_t max_payload_bytes) {
   if (!replica.HasHistory()) return std::nullopt;
+  const bool is_backfill = request.IsBackfill();
+  // A record past the applied index has replaced one that the receiver would never get.
+  if (is_backfill && FindCopiedRecord(replica) && !KASKADE_PLANTED_BUG("backfill_from_unfinished_copy"))
+    return std::nullopt;
   // After an unfinished catch-up of its own the source has records past its applied index. If the cursor is among them,
   // entries that were applied since the previous page lie before it.
   const bool has_applied_more = replica.log.commit_index() != request.previous_applied;
@@ -25,6 +30,7 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
       .header = replica.MakeHeader(request.header.sender_incarnation),
       .tag = request.tag,
       .after_index = has_applied_more ? std::min(request.cursor, request.previous_applied) : request.cursor};
+  reply.after_index = std::max(reply.after_index, replica.GetLogOnlyIndex());
   reply.records = replica.context.store.ScanByIndex(replica.group, reply.after_index, max_count);
   // Rule G. A copy that ends inside an index, and starts a lineage, should lack a put rather than a delete. And the
   // receiver keeps the unclaimed payloads of an index until its last record.
@@ -45,13 +51,12 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   }
   reply.is_last = count == reply.records.size() && count < max_count;
   reply.records.resize(count);
-  reply.snapshot = replica.log.MakeSnapshot(reply.is_last);
+  reply.snapshot = replica.log.MakeSnapshot(reply.is_last && !is_backfill);
+  if (reply.is_last || is_backfill) SendTimeFloor(replica, request.header.sender, reply);
+  if (is_backfill) return reply;
   const bool is_first_page = reply.after_index == 0 || request.cursor == request.previous_applied;
   if (is_first_page && !reply.is_last) reply.snapshot.results = replica.log.ListTermEnds();
-  if (reply.is_last) {
-    replica.log.ExtendRetention();
-    SendTimeFloor(replica, request.header.sender, reply);
-  }
+  if (reply.is_last) replica.log.ExtendRetention();
   return reply;
 }
 

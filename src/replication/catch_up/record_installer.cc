@@ -57,9 +57,9 @@ Outcome RecordInstaller::InstallPage(const CatchUpReply& page, const PackedPaylo
   return Outcome::kInstalled;
 }
 
-bool RecordInstaller::HasSpaceForRecords() const {
-  const bool is_needed = urgent_ || !IsQuorum(replica_.ListOtherLiveNodes(replica_.row().voters).size());
-  return replica_.context.store.GetWriteLimit() <= (is_needed ? WriteLimit::kUrgentPuts : WriteLimit::kNone);
+bool HasSpaceForRecords(const Replica& replica, bool urgent) {
+  const bool is_needed = urgent || !IsQuorum(replica.ListOtherLiveNodes(replica.row().voters).size());
+  return replica.context.store.GetWriteLimit() <= (is_needed ? WriteLimit::kUrgentPuts : WriteLimit::kNone);
 }
 
 bool RecordInstaller::ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const {
@@ -143,7 +143,7 @@ bool RecordInstaller::InstallRecord(const ObjectRecord& record, const Bytes& pay
   }
   const std::optional<ObjectRecord> unproven =
       log.lineage() == kDamagedLineage ? FindUnprovenVersion(store, replica_.group, record) : std::nullopt;
-  if (!HasSpaceForRecords()) {
+  if (!HasSpaceForRecords(replica_, urgent_)) {
     const std::optional<StoredObject> stored = store.Lookup(replica_.group, record.key);
     const bool is_present = stored && stored->record.position == record.position;
     if (!is_present && store.GetWriteLimit() == WriteLimit::kPaused) return false;

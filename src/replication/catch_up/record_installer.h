@@ -15,6 +15,9 @@ inline bool IsRebuilding(const GroupLog& log) {
   return log.lineage() == kNoLineage || log.lineage() == kDamagedLineage;
 }
 
+// An `urgent` transfer also uses the space for urgent puts.
+bool HasSpaceForRecords(const Replica& replica, bool urgent);
+
 // Rule C: writes the pages of one catch-up to the store. It skips the records that do not fit, and in a rebuild erases
 // those that the source does not list.
 class RecordInstaller {
@@ -22,7 +25,6 @@ class RecordInstaller {
   // After any but the first, the page must be requested again.
   enum class Outcome : uint8_t { kInstalled, kStorePaused, kAwaitingQuarantine };
 
-  // An `urgent` one also uses the space for urgent puts.
   RecordInstaller(Replica& replica, bool urgent) : replica_(replica), urgent_(urgent) {}
 
   // Leaves out the records through `verify_only_index`. `payloads` are those of a RefillReply, or none.
@@ -33,7 +35,6 @@ class RecordInstaller {
 
   // In this pass, which then goes on with the records that free space.
   bool has_skipped_records() const { return has_skipped_records_; }
-  bool HasSpaceForRecords() const;
 
  private:
   Outcome EraseUnlistedRecords(const CatchUpReply& page);

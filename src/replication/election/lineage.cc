@@ -63,8 +63,8 @@ void AdoptLineage(Replica& replica) {
   KASKADE_COVER("group: start a new lineage");
   log.CommitThrough(log.last().index);
   QuarantineForkedTail(replica);  // A copy without a position cannot commit its tail.
-  // A damaged copy may lack records that its results would prove to be in the history (rule Q).
-  GroupSnapshot snapshot = log.MakeSnapshot(/*with_results=*/log.lineage() != kDamagedLineage);
+  // A damaged or log-only copy may lack records that its results would prove to be in the history (rule Q).
+  GroupSnapshot snapshot = log.MakeSnapshot(/*with_results=*/log.lineage() != kDamagedLineage && !replica.IsLogOnly());
   // Just below the first term of the lineage, and above every term before it.
   snapshot.applied = {replica.row().lineage - 1, FindHighestIndex(replica) + 1};
   snapshot.lineage = replica.row().lineage;
@@ -78,6 +78,7 @@ void AdoptLineage(Replica& replica) {
   }
   log.InstallSnapshot(snapshot);
   EraseForkMark(replica.context.store, replica.group);
+  EraseLogOnlyState(replica);
   replica.ClearAcknowledgement();
   replica.RequireSync();
 }

@@ -68,7 +68,8 @@ void Peering::HandleCatchUpReply(const CatchUpReply& reply) {
 
 TimePoint Peering::Poll() {
   if (!replica_.IsRequiredSyncComplete()) return kNever;
-  if (step_ == Step::kAdoptLog && AdoptLog()) EnterStep(Step::kRepairTail);
+  if (step_ == Step::kAdoptLog && AdoptLog()) EnterStep(Step::kAwaitRecords);
+  if (step_ == Step::kAwaitRecords && AwaitRecords()) EnterStep(Step::kRepairTail);
   if (step_ == Step::kRepairTail && RepairTail()) EnterStep(Step::kQueryMissing);
   if (step_ == Step::kQueryMissing && QueryMissing()) EnterStep(Step::kRecordAtMonitor);
   if (step_ == Step::kRecordAtMonitor && RecordAtMonitor()) EnterStep(Step::kRetainValues);
@@ -85,6 +86,7 @@ TimePoint Peering::Poll() {
 
 std::string Peering::Describe() const {
   if (catch_up_) return fmt::format("primary, peering: catching up from node {}", catch_up_->source().node);
+  if (step_ == Step::kAwaitRecords) return "primary, peering: copying older records";
   if (step_ == Step::kRecordAtMonitor) return "primary, peering: waiting for the monitor";
   if (step_ == Step::kRetainValues) return fmt::format("primary, peering: {}", retainer_.Describe());
   std::vector<NodeId> silent_nodes;
@@ -213,6 +215,21 @@ bool Peering::MergeTail(Report& best) {
   return true;
 }
 
+// A primary answers from its own records. A voter that has them all can serve sooner than the backfill ends.
+bool Peering::AwaitRecords() {
+  if (!replica_.IsLogOnly() || KASKADE_PLANTED_BUG("serve_from_log_only_copy")) return true;
+  if (!StartRound()) return false;
+  KASKADE_COVER("peering: a log-only primary asks for its replacement");
+  const ClusterMap& map = replica_.context.map;
+  const auto is_better = [&](const Report& report) {
+    const NodeRecord& record = map.GetNode(report.header.sender.node);
+    return report.log_only_index == 0 && map.IsLive(report.header.sender) && !record.slow && !record.full;
+  };
+  if (const auto better = std::ranges::find_if(reports_, is_better); better != reports_.end())
+    replica_.context.host.RequestTerm({replica_.group, replica_.row().term, better->header.sender.node});
+  return false;
+}
+
 bool Peering::RepairTail() {
   GroupLog& log = replica_.log;
   if (log.FindDamagedAfter(repaired_index_) != nullptr) CommitProvenEntries();  // By reports that arrived since.
@@ -338,13 +355,25 @@ TargetSet Peering::ListAwaitedNodes() const {
   return nodes;
 }
 
-void Peering::FetchTail(Report& best) {
+const Report* Peering::FindWholeSource(const Report& best) const {
+  if (best.log_only_index <= (replica_.HasHistory() ? replica_.log.commit_index() : 0)) return nullptr;
+  const auto source = std::ranges::find_if(reports_, [&](const Report& report) {
+    return report.log_only_index == 0 && report.commit_index >= best.log_only_index &&
+           replica_.IsRunning(report.header.sender, report.header.sender_incarnation);
+  });
+  return source != reports_.end() ? &*source : nullptr;
+}
+
+void Peering::FetchTail(const Report& newest) {
   const GroupLog& log = replica_.log;
+  const Report* whole_source = FindWholeSource(newest);
+  const Report& best = whole_source != nullptr ? *whole_source : newest;
   if (std::exchange(source_, best.header.sender) != best.header.sender) unanswered_round_count_ = 0;
   const bool tail_matches = replica_.HasHistory() && log.Matches(best.tail_previous);
   // Rule T: the sender of an offer ignores this term until it has the row, which a catch-up request does not carry.
   const bool lacks_row = best.header.term != replica_.row().term && !KASKADE_PLANTED_BUG("fetch_tail_without_row");
-  if (!lacks_row && (!replica_.HasHistory() || (!tail_matches && best.tail_starts_at_base))) {
+  if (!lacks_row &&
+      (whole_source != nullptr || !replica_.HasHistory() || (!tail_matches && best.tail_starts_at_base))) {
     KASKADE_COVER("peering: catch up from a voter");
     catch_up_.emplace(replica_, best.header.sender, best.header.sender_incarnation, /*urgent=*/true);
     next_request_time_ = replica_.now() + replica_.options().resend_interval;

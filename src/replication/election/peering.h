@@ -22,6 +22,7 @@ class Peering {
   TimePoint Poll();
 
   bool IsDone() const { return step_ == Step::kDone; }
+  bool IsCatchingUp() const { return catch_up_.has_value(); }
   // Whether its catch-up cannot finish until the store has more space.
   bool LacksSpace() const { return catch_up_ && catch_up_->has_skipped_records(); }
   const std::vector<Report>& reports() const { return reports_; }
@@ -30,7 +31,15 @@ class Peering {
   std::string Describe() const;
 
  private:
-  enum class Step : uint8_t { kAdoptLog, kRepairTail, kQueryMissing, kRecordAtMonitor, kRetainValues, kDone };
+  enum class Step : uint8_t {
+    kAdoptLog,
+    kAwaitRecords,
+    kRepairTail,
+    kQueryMissing,
+    kRecordAtMonitor,
+    kRetainValues,
+    kDone
+  };
 
   struct ReportCounts {
     size_t report_count = 0;  // This member's own log included.
@@ -40,6 +49,7 @@ class Peering {
 
   // Each returns whether its step is complete, and otherwise sends what is due.
   bool AdoptLog();
+  bool AwaitRecords();
   bool RepairTail();
   bool QueryMissing();
   bool RecordAtMonitor();
@@ -57,7 +67,9 @@ class Peering {
   DamageVerdict::Action ResolveDamagedEntry(LogEntry& entry);
   BlobRisk AssessBlobRisk() const;
   void AppendRetainedValue(LogEntry copy);
-  void FetchTail(Report& best);
+  // Returns a report whose sender can supply the records that this member and the log-only sender of `best` lack.
+  const Report* FindWholeSource(const Report& best) const;
+  void FetchTail(const Report& newest);
   void RequestMissingReports(bool is_first_request);
   // Asks `source_` for its report in this round. If it has not answered the previous one, asks the other voters too.
   void RequestFromSource(Incarnation incarnation, std::optional<LogIndex> tail_after, bool with_row);

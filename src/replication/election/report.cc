@@ -17,7 +17,8 @@ Report MakeReport(const Replica& replica, const ReportRequest& request) {
           .tail_previous = log.GetPosition(tail_after),
           .tail = log.CopyEntriesAfter(tail_after),
           .tail_starts_at_base = tail_after == log.base().index,
-          .round = request.round};
+          .round = request.round,
+          .log_only_index = replica.GetLogOnlyIndex()};
 }
 
 void SendReport(const Replica& replica, const ReportRequest& request) {

@@ -228,7 +228,8 @@ TimePoint Follower::PollTerm() {
     SendReply(AppendReply::State::kMismatched);
   }
   CheckCaughtUp();
-  const bool missing_set_toggled = (replica_.GetMissingCount() == 0) != (last_reply_.missing_count == 0);
+  const bool missing_set_toggled = (replica_.GetMissingCount() == 0) != (last_reply_.missing_count == 0) ||
+                                   replica_.IsLogOnly() != (last_reply_.missing_count >= AppendReply::kLogOnlyFlag);
   reply_due_ = reply_due_ || (accepted_append_ && GetMarkedRowVersion() > last_reply_.marked_row_version);
   if (reply_due_ || missing_set_toggled || GetDurableMatchedIndex() > last_reply_.durable_index) {
     SendReply(AppendReply::State::kMatched);
@@ -316,7 +317,7 @@ void Follower::SendReply(AppendReply::State state, LogIndex rejected_index) {
                  .durable_commit_index = has_history ? log.durable_commit_index() : 0,
                  .marked_row_version = GetMarkedRowVersion(),
                  .confirmation = confirmation_,
-                 .missing_count = replica_.GetMissingCount(),
+                 .missing_count = replica_.GetMissingCount() | (replica_.IsLogOnly() ? AppendReply::kLogOnlyFlag : 0),
                  .space = replica_.context.store.GetSpaceState()};
   if (accepted_append_ && MakePosition(replica_.row().term, durable_index) > replica_.acknowledged()) {
     replica_.SetAcknowledgedIndex(durable_index);

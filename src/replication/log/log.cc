@@ -248,7 +248,7 @@ void GroupLog::ExtendRetention() {
 }
 
 void GroupLog::RaisePurgeHorizon(LogIndex purge_horizon) {
-  if (purge_horizon <= purge_horizon_ || purge_horizon > commit_index_) return;
+  if (purge_horizon <= purge_horizon_ || purge_horizon > commit_index_ || keeps_tombstones) return;
   KASKADE_COVER("log: purge tombstones");
   purge_horizon_ = purge_horizon;
   context_.store.PurgeTombstones(group_, purge_horizon);

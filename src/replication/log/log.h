@@ -109,6 +109,9 @@ class GroupLog {
   // Rule F1. If set, it gets each applied entry. A replacement of the log clears it.
   std::unique_ptr<RecentChanges> recent_changes;
 
+  // Makes RaisePurgeHorizon do nothing.
+  bool keeps_tombstones = false;
+
  private:
   struct PendingSync {
     Sequence sequence = 0;

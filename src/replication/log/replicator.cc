@@ -84,7 +84,13 @@ void Replicator::HandleReply(const AppendReply& reply) {
   // A reordered reply must not pair an old missing count with a newer commit index.
   if (reply.commit_index >= progress.commit_index || reply.state != AppendReply::State::kMatched) {
     progress.commit_index = reply.commit_index;
-    progress.missing_count = reply.missing_count;
+    progress.missing_count = reply.missing_count & ~AppendReply::kLogOnlyFlag;
+  }
+  if (reply.missing_count < AppendReply::kLogOnlyFlag) {
+    // It was empty before it became log-only.
+    if (reply.commit_index >= progress.log_only_index) progress.log_only_index = 0;
+  } else if (progress.log_only_index == 0) {
+    progress.log_only_index = reply.commit_index;
   }
   if (replica_.now() >= progress.send_time + replica_.options().resend_interval) {
     progress.sent_commit_index = std::min(progress.sent_commit_index, reply.commit_index);

@@ -32,6 +32,7 @@ struct Progress {
   Term previous_term = 0;
   uint64_t confirmation = 0;
   uint64_t missing_count = 0;
+  LogIndex log_only_index = 0;  // Unless 0, it may lack the records through an index that is at most this one.
   SpaceState space = SpaceState::kNormal;
   TimePoint reply_time = TimePoint::min();  // Of the latest, unless the connection has failed since.
 
@@ -108,7 +109,9 @@ class Replicator {
   // Whether it also holds all that RequireApplied and barriers have named.
   bool IsCurrent(const Progress& progress) const;
   // A complete copy keeps up durably with the commit index, and lacks no payload.
-  bool HasCompleteCopy(const Progress& progress) const { return IsCurrent(progress) && progress.missing_count == 0; }
+  bool HasCompleteCopy(const Progress& progress) const {
+    return IsCurrent(progress) && progress.missing_count == 0 && progress.log_only_index == 0;
+  }
   bool IsOwnCopyComplete() const;
   // Returns the time before which all commits are durable on every complete copy, or kNever if none lags.
   TimePoint GetCoveredTime() const;

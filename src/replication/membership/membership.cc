@@ -38,7 +38,7 @@ TimePoint Membership::PollVoters() {
   // Rule T: the row of a ballot changes only once the monitors have appointed its primary.
   if (GetBallot(row.term) != 0 && !KASKADE_PLANTED_BUG("change_voters_in_ballot")) return kNever;
   if (replica_.pending_voters().empty()) {
-    if (replicator_.members().size() >= row.voters.size() || !payload_copies_.empty()) TrackPayloadCopies();
+    if (replicator_.members().size() >= row.voters.size() || !payload_copies_.empty()) TrackLearners();
     const VoterSet voters = ChooseVoters();
     if (voters == row.voters) {
       if (row.past_members.empty() || !AreVotersTheTargets()) return kNever;
@@ -69,10 +69,13 @@ TimePoint Membership::PollVoters() {
   return SendRequest({replica_.group, row.version, replica_.pending_voters()});
 }
 
-void Membership::TrackPayloadCopies() {
+void Membership::TrackLearners() {
   for (const Progress& progress : replicator_.members()) {
     if (Contains(replica_.row().voters, progress.member) || !progress.live) {
       payload_copies_.erase(progress.member.node);
+    } else if (progress.log_only_index > announced_commit_index_) {
+      announced_commit_index_ = progress.log_only_index;
+      replicator_.AppendBarrier();
     } else if (IsPromotable(progress)) {
       PayloadCopy& copy = payload_copies_[progress.member.node];
       if (progress.missing_count < copy.min_missing_count)
@@ -91,7 +94,7 @@ GroupHealth Membership::GetHealth() const {
   add_voter(replica_.context.self.node, replicator_.IsOwnCopyComplete());
   for (const Progress& progress : replicator_.members()) {
     if (progress.live) health.missing_count += progress.missing_count;
-    if (Contains(row.voters, progress.member) && replicator_.IsFollowing(progress)) {
+    if (Contains(row.voters, progress.member) && replicator_.IsFollowing(progress) && progress.log_only_index == 0) {
       add_voter(progress.member.node, replicator_.HasCompleteCopy(progress));
     }
   }
@@ -139,11 +142,7 @@ VoterSet Membership::ChooseVoters() const {
   choose(is_live_voter);
   choose([&](const Progress& progress) { return is_promotable(progress) && progress.space == SpaceState::kNormal; });
   choose(is_promotable);
-  choose([&](const Progress& progress) {
-    const NodeRecord& record = map.GetNode(progress.member.node);
-    // A map that is older than the row may not know the voter's generation yet.
-    return Contains(row.voters, progress.member) && !record.evicted && record.generation <= progress.member.generation;
-  });
+  choose([&](const Progress& progress) { return Contains(row.voters, progress.member) && MayStay(progress.member); });
   if (!IsQuorum(chosen.size())) return row.voters;
 
   VoterSet voters;
@@ -170,15 +169,34 @@ bool Membership::ReplacesSlowTarget(const Progress& progress) const {
 // The barrier makes the learner's commit index durable, so no member's purge horizon is ever past a voter's.
 bool Membership::IsPromotable(const Progress& progress) const {
   if (progress.space != SpaceState::kNormal && KASKADE_PLANTED_BUG("never_promote_full_learner")) return false;
-  return replicator_.IsFollowing(progress) &&
+  return replicator_.IsFollowing(progress) && (progress.log_only_index == 0 || HaveVotersReached(progress)) &&
          progress.commit_index >= std::max(adopted_commit_index_, replica_.log.purge_horizon());
+}
+
+// A log-only voter answers and serves only what follows its start. So every voter that may stay must have the rest,
+// durably applied, and one besides the primary must have had it.
+bool Membership::HaveVotersReached(const Progress& learner) const {
+  if (KASKADE_PLANTED_BUG("promote_log_only_beside_lagging_voter")) return true;
+  bool has_whole_voter = false;
+  for (const Progress& voter : replicator_.members()) {
+    if (!Contains(replica_.row().voters, voter.member)) continue;
+    const bool has_reached = voter.durable_commit_index >= learner.log_only_index && voter.log_only_index == 0;
+    if (!has_reached && (voter.live || MayStay(voter.member))) return false;
+    has_whole_voter |= has_reached;
+  }
+  return has_whole_voter && replica_.log.durable_commit_index() >= learner.log_only_index;
+}
+
+// A map that is older than the row may not know the voter's generation yet.
+bool Membership::MayStay(Member voter) const {
+  return !replica_.context.map.GetNode(voter.node).evicted && replica_.MayReturn(voter);
 }
 
 // A planned move must not lower the redundancy, so a healthy voter stays while it lacks fewer payloads than the
 // learners. Clients send blobs only to voters, so a learner whose missing set grows instead must vote to complete.
 bool Membership::AwaitsSuccessor(const Progress& voter, const VoterSet& chosen) const {
   const GroupRow& row = replica_.row();
-  if (voter.member.node == row.stand_in || voter.space != SpaceState::kNormal ||
+  if (voter.member.node == row.stand_in || voter.log_only_index != 0 || voter.space != SpaceState::kNormal ||
       replica_.context.map.GetNode(voter.member.node).slow || KASKADE_PLANTED_BUG("replace_complete_voter"))
     return false;
   return std::ranges::all_of(replicator_.members(), [&](const Progress& learner) {
@@ -188,7 +206,7 @@ bool Membership::AwaitsSuccessor(const Progress& voter, const VoterSet& chosen) 
       return true;
     const bool is_outrun =
         replica_.now() >= copy->second.deadline && learner.missing_count > copy->second.min_missing_count;
-    return voter.missing_count < learner.missing_count && !is_outrun;
+    return learner.log_only_index != 0 || (voter.missing_count < learner.missing_count && !is_outrun);
   });
 }
 

@@ -36,12 +36,15 @@ class Membership {
   };
 
   TimePoint PollVoters();
-  void TrackPayloadCopies();
+  void TrackLearners();
   // Returns when the group would become stalled.
   TimePoint TrackCommits();
   VoterSet ChooseVoters() const;
   bool ReplacesSlowTarget(const Progress& progress) const;
   bool IsPromotable(const Progress& progress) const;
+  bool HaveVotersReached(const Progress& learner) const;
+  // Whether `voter` keeps its vote while it is down.
+  bool MayStay(Member voter) const;
   bool AwaitsSuccessor(const Progress& voter, const VoterSet& chosen) const;
   bool WouldWeakenVoters(const VoterSet& voters) const;
   bool DropsLiveVoter(const VoterSet& voters) const;
@@ -58,6 +61,7 @@ class Membership {
   Replicator& replicator_;
   const LogIndex adopted_commit_index_;
   LogIndex barrier_index_ = 0;
+  LogIndex announced_commit_index_ = 0;  // A no-op has carried it to the voters, for HaveVotersReached.
   std::vector<AddedVoter> added_voters_;
   std::map<NodeId, PayloadCopy> payload_copies_;
   ReleaseCheck release_check_{replica_};

@@ -1,0 +1,114 @@
+#include "replication/catch_up/backfill.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "replication/catch_up/record_installer.h"
+#include "replication/log/divergence.h"
+
+namespace kaskade {
+namespace {
+
+constexpr int kMaxFailureCount = 3;  // The timeout doubles with each, which a slow link needs.
+constexpr int kProgressSweepCount = 10;
+
+}  // namespace
+
+void Backfill::HandleReply(const CatchUpReply& page) {
+  if (!reader_) return;
+  // A series would lose the mark of a backfill's request, so each page counts as the end of a pass.
+  reader_->HandleReply(page, {}, [this](const CatchUpReply& received, const PackedPayloads& /*payloads*/) {
+    if (!InstallPage(received)) next_request_time_ = replica_.now() + replica_.options().resend_interval;
+    return false;
+  });
+}
+
+TimePoint Backfill::Poll(bool is_catching_up) {
+  const LogOnlyState& state = *replica_.log_only;
+  const bool is_copied = state.cursor >= state.start.index;
+  if (is_copied || is_catching_up || !replica_.HasHistory()) {
+    reader_.reset();
+    if (is_copied && !is_catching_up && replica_.HasHistory() &&
+        (replica_.log.commit_index() >= state.required_index || KASKADE_PLANTED_BUG("complete_backfill_early")))
+      CompleteLogOnlyCopy(replica_);
+    return kNever;
+  }
+  if (reader_ && (reader_term_ != replica_.row().term || failure_count_ >= kMaxFailureCount ||
+                  !replica_.IsRunning(reader_->source(), reader_->source_incarnation()))) {
+    source_turn_ = failure_count_ >= kMaxFailureCount ? source_turn_ + 1 : 0;
+    reader_.reset();
+  }
+  if (!reader_) ChooseSource();
+  if (!reader_) return kNever;
+  if (reader_->IsAwaitingPage()) {
+    const TimePoint deadline = reader_->PollRequest();
+    if (!reader_->IsAwaitingPage()) ++failure_count_;
+    return deadline;
+  }
+  const PageReader::Priority priority = PageReader::ChoosePriority(replica_);
+  if (!HasSpaceForRecords(replica_, priority == PageReader::Priority::kUrgent))
+    next_request_time_ = std::max(next_request_time_, replica_.now() + replica_.options().resend_interval);
+  if (replica_.now() < next_request_time_) {
+    reader_->ReleaseSlot();
+    return next_request_time_;
+  }
+  return reader_->RequestPage({state.cursor, kEndOfLog}, priority, /*accepts_payloads=*/false);
+}
+
+bool Backfill::IsProgressing() const {
+  return replica_.HasHistory() &&
+         replica_.now() < progress_time_ + kProgressSweepCount * replica_.options().sweep_interval;
+}
+
+bool Backfill::InstallPage(const CatchUpReply& page) {
+  // Rule M: the source may have purged tombstones of this page.
+  if (!replica_.HasHistory() || replica_.time_floor_tag < page.tag) return false;
+  if (!IsUsable(page)) {
+    KASKADE_COVER("backfill: refuse a page");
+    failure_count_ = kMaxFailureCount;
+    return false;
+  }
+  LogOnlyState& state = *replica_.log_only;
+  const bool is_urgent = PageReader::ChoosePriority(replica_) == PageReader::Priority::kUrgent;
+  for (const ObjectRecord& record : page.records) {
+    if (record.position.index > state.start.index) break;
+    if (!HasSpaceForRecords(replica_, is_urgent)) return false;
+    replica_.context.store.InstallRecord(replica_.group, record, /*replace_newer=*/false);
+  }
+  state.cursor = page.is_last || page.records.empty() ? state.start.index : page.records.back().position.index;
+  state.required_index = std::max(state.required_index, page.snapshot.applied.index);
+  state.purge_horizon = std::max(state.purge_horizon, page.snapshot.purge_horizon);
+  SaveLogOnlyState(replica_);
+  // An idle group would announce that commit only after seconds.
+  if (replica_.log.Contains(page.snapshot.applied)) replica_.log.CommitThrough(page.snapshot.applied.index);
+  failure_count_ = 0;
+  progress_time_ = replica_.now();
+  return true;
+}
+
+// The page must reflect every entry that this copy cannot replace by a record of its own, and no other history.
+bool Backfill::IsUsable(const CatchUpReply& page) const {
+  const GroupLog& log = replica_.log;
+  const LogOnlyState& state = *replica_.log_only;
+  const LogPosition applied = page.snapshot.applied;
+  if (KASKADE_PLANTED_BUG("backfill_from_any_source")) return true;
+  if (page.after_index > state.cursor || applied.index < std::max(state.start.index, log.purge_horizon())) return false;
+  return applied.term == log.last().term || applied == state.start || log.Contains(applied) ||
+         FindRequestInHistory({.results = log.ListTermEnds()}, applied) == RequestPresence::kPresent;
+}
+
+void Backfill::ChooseSource() {
+  const GroupRow& row = replica_.row();
+  std::vector<Member> sources = {row.primary};
+  std::ranges::remove_copy(row.voters, std::back_inserter(sources), row.primary);
+  sources.insert(sources.end(), row.past_members.begin(), row.past_members.end());
+  std::erase_if(sources,
+                [&](Member source) { return source == replica_.context.self || !replica_.context.map.IsLive(source); });
+  if (sources.empty()) return;
+  const Member source = sources[source_turn_ % sources.size()];
+  reader_.emplace(replica_, source, replica_.GetIncarnation(source));
+  reader_term_ = row.term;
+  failure_count_ = 0;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,94 @@
+#include "replication/catch_up/log_only.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "replication/catch_up/record_installer.h"
+#include "replication/membership/release_check.h"
+#include "store/group_mark.h"
+#include "store/reserved_groups.h"
+
+namespace kaskade {
+namespace {
+
+// It stays once the copy is complete, for MarkUncertainBackfills.
+constexpr GroupMark<LogOnlyState> kLogOnlyMark{"log-only", 1, kLogOnlyGroup};
+
+void SetState(Replica& replica, std::optional<LogOnlyState> state) {
+  // An absent key must mean that no entry after the start has changed it.
+  replica.log.keeps_tombstones = state && !KASKADE_PLANTED_BUG("purge_while_log_only");
+  replica.log_only = state ? std::make_unique<LogOnlyState>(*state) : nullptr;
+}
+
+}  // namespace
+
+bool MayJoinLog(const Replica& replica) {
+  const NodeContext& context = replica.context;
+  return replica.row().stand_in == context.self.node && !replica.IsVoter() && replica.log.last().index == 0 &&
+         !IsRebuilding(replica.log) && context.map.HasVersion(ClusterVersion::kUpgradedServers) &&
+         context.store.ScanByIndex(replica.group, 0, 1).empty();
+}
+
+void JoinLog(Replica& replica, const GroupSnapshot& snapshot) {
+  KASKADE_COVER("catch-up: join the log without its records");
+  SetState(replica, LogOnlyState{.start = snapshot.applied, .lineage = snapshot.lineage});
+  replica.has_joined_since_boot = true;
+  SaveLogOnlyState(replica);
+  replica.log.InstallSnapshot(snapshot);
+  // No damaged batch of the journal can hold both copies of the state without the snapshot.
+  SaveLogOnlyState(replica);
+  SetPayloadFloor(replica, snapshot.applied.index);
+}
+
+void SaveLogOnlyState(Replica& replica) { kLogOnlyMark.Save(replica.context.store, replica.group, *replica.log_only); }
+
+void CompleteLogOnlyCopy(Replica& replica) {
+  KASKADE_COVER("backfill: complete a log-only copy");
+  LogOnlyState state = *replica.log_only;
+  SetState(replica, std::nullopt);
+  if (!KASKADE_PLANTED_BUG("backfill_without_purge_horizon")) replica.log.RaisePurgeHorizon(state.purge_horizon);
+  state.is_complete = true;
+  kLogOnlyMark.Save(replica.context.store, replica.group, state);
+  replica.CountUnsyncedRepair();
+}
+
+void EraseLogOnlyMark(Store& store, GroupId group) {
+  if (!kLogOnlyMark.Load(store, group)) return;
+  kLogOnlyMark.Erase(store, group);
+  if (store.ScanByIndex(kLogOnlyGroup, 0, 1).empty()) store.DeleteGroup(kLogOnlyGroup);
+}
+
+void EraseLogOnlyState(Replica& replica) {
+  SetState(replica, std::nullopt);
+  EraseLogOnlyMark(replica.context.store, replica.group);
+}
+
+void LoadLogOnlyState(Replica& replica) {
+  const std::optional<LogOnlyState> state = kLogOnlyMark.Load(replica.context.store, replica.group);
+  if (!state || state->is_complete || KASKADE_PLANTED_BUG("forget_log_only_state")) return;
+  const GroupLog& log = replica.log;
+  // A crash may have lost the first snapshot, or the erasure that follows one of another lineage.
+  if (!IsRebuilding(log) && (log.lineage() != state->lineage || log.commit_index() < state->start.index))
+    return EraseLogOnlyState(replica);
+  SetState(replica, state);
+}
+
+void MarkUncertainBackfills(Store& store, std::vector<StoredGroup>& groups) {
+  const auto marks = std::ranges::find(groups, kLogOnlyGroup, &StoredGroup::group);
+  if (marks == groups.end()) return;
+  const bool may_lack_marks = marks->snapshot.lineage == kDamagedLineage;
+  groups.erase(marks);
+  if (KASKADE_PLANTED_BUG("trust_backfill_after_loss")) return;
+  if (!may_lack_marks && std::ranges::count(groups, kLossMarkGroup, &StoredGroup::group) == 0) return;
+  for (StoredGroup& stored : groups) {
+    if (!IsPlacementGroup(stored.group) || stored.snapshot.lineage == kNoLineage ||
+        stored.snapshot.lineage == kDamagedLineage || (!may_lack_marks && !kLogOnlyMark.Load(store, stored.group)))
+      continue;
+    // It keeps its records and its tail for the rebuild.
+    stored.snapshot = {.applied = stored.snapshot.applied, .lineage = kNoLineage};
+    store.InstallSnapshot(stored.group, stored.snapshot);
+  }
+  if (may_lack_marks) store.InstallSnapshot(kLogOnlyGroup, {});
+}
+
+}  // namespace kaskade

@@ -1,0 +1,47 @@
+#pragma once
+
+// Rule C: a new stand-in joins the log at a source's applied position without copying a record, so that it can vote at
+// once. Such a copy is log-only until its Backfill has copied the records through that position.
+
+#include <vector>
+
+#include "store/store.h"
+
+namespace kaskade {
+
+class Replica;
+
+// The durable state of a log-only copy.
+struct LogOnlyState {
+  LogPosition start;  // The copy has the effect of every later entry.
+  Epoch lineage = 0;
+  LogIndex cursor = 0;  // The backfill has passed the records through this index.
+  // The highest applied index and purge horizon of the backfill's sources. An entry through the first may have replaced
+  // a record that the backfill therefore never saw.
+  LogIndex required_index = 0;
+  LogIndex purge_horizon = 0;
+  bool is_complete = false;
+};
+
+// Whether `replica` is a stand-in without any history of its own.
+bool MayJoinLog(const Replica& replica);
+// Makes it a log-only copy at `snapshot`, which has its results.
+void JoinLog(Replica& replica, const GroupSnapshot& snapshot);
+// Requires: Replica::IsLogOnly.
+void SaveLogOnlyState(Replica& replica);
+// Call once the backfill is complete.
+void CompleteLogOnlyCopy(Replica& replica);
+// Call after the copy was deleted.
+void EraseLogOnlyMark(Store& store, GroupId group);
+// Call after the copy was rebuilt, or has started a lineage.
+void EraseLogOnlyState(Replica& replica);
+
+// Sets Replica::log_only from the store.
+void LoadLogOnlyState(Replica& replica);
+// For the boot, before MarkLostGroups. A store that has lost mutations may lack a backfilled record or the state
+// itself, without a gap in any log. This takes the history from the `groups` that may be affected, so that they are
+// rebuilt.
+// It removes kLogOnlyGroup from `groups`.
+void MarkUncertainBackfills(Store& store, std::vector<StoredGroup>& groups);
+
+}  // namespace kaskade
