@@ -241,7 +241,9 @@ std::function<void(Status)> BlobFetcher::MakeStoreCallback(TransferId id, bool c
 
 void BlobFetcher::Finish(TransferId id, bool held) {
   const auto transfer = transfers_.extract(id);
-  const BlobOutcome outcome{held, std::move(transfer.mapped().refusing_nodes), transfer.mapped().has_read_error};
+  const std::vector<NodeId>& nodes = transfer.mapped().source.nodes;
+  const BlobOutcome outcome{held, std::move(transfer.mapped().refusing_nodes), transfer.mapped().has_read_error,
+                            nodes.empty() ? kNoNode : nodes.front()};
   for (const Callback& callback : transfer.mapped().callbacks) callback(outcome);
 }
 

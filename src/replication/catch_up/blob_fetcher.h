@@ -16,6 +16,7 @@ struct BlobOutcome {
   bool held = false;                  // The store holds the complete blob.
   std::vector<NodeId> denying_nodes;  // Otherwise, those that lack the range at which the copy ended.
   bool has_read_error = false;        // One of those, or this node, has only failed to read that range.
+  NodeId last_source = kNoNode;       // The node in use at the end.
 };
 
 // Copies blobs from other nodes, chunk by chunk, continuing from what is already staged. If no node can supply a

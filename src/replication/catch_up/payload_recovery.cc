@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kBacklogPollInterval = 2ms;
 constexpr size_t kMaxTurnsInOnePoll = 32;
+constexpr uint64_t kMinPayloadReadBytes = 4096;
+constexpr uint64_t kMaxScatteredBytes = uint64_t{1} << 20;
 
 // Whether `node` is the stand-in of `row`, and 2 targets keep the payloads available without it.
 bool IsMetadataOnly(const ClusterMap& map, const GroupRow& row, NodeId node) {
@@ -43,7 +45,7 @@ void PayloadRecovery::Recover(GroupId group, const ObjectRecord* urgent_record) 
   }
   const bool has_batch =
       std::any_of(batches_.begin(), batches_.end(), [&](const auto& item) { return item.second.group == group; });
-  if (!has_batch) passes_.try_emplace(group);
+  if (!has_batch) schedule_.AddGroup(group);
 }
 
 void PayloadRecovery::Pull(GroupId group, const ObjectRecord& record, std::function<void(bool)> done) {
@@ -90,13 +92,15 @@ void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
       remaining.push_back(std::move(record));
     }
   }
+  // A source that lacks a few payloads, which may have been replaced since, keeps its run.
+  if (2 * remaining.size() > batch.records.size()) schedule_.AvoidSource(batch.group, batch.sources.front());
   batch.records = std::move(remaining);
   batch.sources.erase(batch.sources.begin());
   SendToNextSource(std::move(batch));
 }
 
 TimePoint PayloadRecovery::Poll() {
-  if (batches_.empty() && passes_.empty() && urgent_records_.empty()) return kNever;
+  if (batches_.empty() && schedule_.IsEmpty() && urgent_records_.empty()) return kNever;
   const TimePoint now = context_.clock.now;
   std::vector<uint64_t> overdue_tags;
   for (auto& [tag, batch] : batches_) {
@@ -107,13 +111,13 @@ TimePoint PayloadRecovery::Poll() {
   for (const uint64_t tag : overdue_tags) HandleReply({.tag = tag});
 
   if (context_.store.GetSpaceState() != SpaceState::kNormal) {
-    passes_.clear();
+    schedule_.Clear();
     urgent_records_.clear();
   }
   TimePoint deadline = now;
   for (size_t count = 0; deadline <= now; ++count) {
     blob_fetcher_.SendWaitingRequests();
-    if (passes_.empty() && urgent_records_.empty()) {
+    if (schedule_.IsEmpty() && urgent_records_.empty()) {
       deadline = kNever;
     } else if (deadline = GetStartTime(); deadline <= now) {
       // Turns end at once without a live source. The count bounds this step of the event loop.
@@ -147,19 +151,30 @@ TimePoint PayloadRecovery::StartUrgentTurn() {
 TimePoint PayloadRecovery::StartPassTurn() {
   // Metadata comes first: until a group has it, new writes have only 2 copies.
   if (context_.running_catch_ups != 0 && !batches_.empty()) return kNever;
-  const auto pass = ChoosePass();
-  const GroupId group = pass->first;
-  if (pass->second.page == Pass::Page::kLoading) return kNever;  // So are all others.
-  const std::vector<NodeId> sources = ListSourcesOfPass(group);
-  std::vector<ObjectRecord> records;
-  if (!sources.empty()) {
-    if (pass->second.page == Pass::Page::kAbsent) LoadPage(group, pass->second);
-    if (pass->second.page == Pass::Page::kLoading) return context_.clock.now;
-    if (const TimePoint time = pacer_.GetPullTime(sources.front()); time > context_.clock.now) return time;
-    records = TakeRecords(group, pass->second);
-    pass->second.last_turn = ++turn_;
+  RecoveryRun* chosen = nullptr;
+  TimePoint deadline = kNever;
+  for (RecoveryRun* run : schedule_.ListCurrentRuns()) {
+    if (run->page == RecoveryRun::Page::kAbsent) LoadPage(*run);
+    if (run->page == RecoveryRun::Page::kLoading) continue;
+    const TimePoint pull_time = pacer_.GetPullTime(run->source);
+    deadline = std::min(deadline, pull_time);
+    if (pull_time > context_.clock.now) continue;
+    if (chosen == nullptr || pacer_.GetLoad(run->source) < pacer_.GetLoad(chosen->source)) chosen = run;
   }
-  if (records.empty()) passes_.erase(pass);
+  if (chosen == nullptr) return deadline;
+  const GroupId group = chosen->group;
+  std::vector<ObjectRecord> records = TakeRecords(*chosen);
+  if (records.empty()) {
+    schedule_.RemoveRun(chosen->id);
+    return context_.clock.now;
+  }
+  std::vector<NodeId> sources = ListSourcesOfPass(group);
+  // A few payloads arrive sooner from all sources at once.
+  if (context_.store.GetMissingCount(group) * (records.front().size + kMinPayloadReadBytes) > kMaxScatteredBytes) {
+    const auto source = std::ranges::find(sources, chosen->source);
+    std::rotate(sources.begin(), source, std::next(source));
+  }
+  schedule_.RecordTurn(*chosen, records, context_.clock.now);
   StartBatches(group, std::move(records), sources);
   return context_.clock.now;
 }
@@ -171,38 +186,41 @@ bool PayloadRecovery::HasSpaceForBatch() const {
                                  context_.store.GetStatistics().available_bytes / 2;
 }
 
-std::map<GroupId, PayloadRecovery::Pass>::iterator PayloadRecovery::ChoosePass() {
-  const auto get_rank = [&](const std::pair<const GroupId, Pass>& pass) {
-    const Group* group = groups_.Find(pass.first);
-    const size_t live_count = group == nullptr ? 0 : group->replica().ListOtherLiveNodes(group->row().voters).size();
-    // Each sweep repeats the pass of a group whose payloads no live node has, so it must not keep its priority.
-    const size_t priority = pass.second.has_failed ? 2 : std::min<size_t>(live_count, 2);
-    return std::tuple(pass.second.page == Pass::Page::kLoading, priority, pass.second.last_turn);
-  };
-  return std::min_element(passes_.begin(), passes_.end(),
-                          [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
+RecoverySchedule::GroupInfo PayloadRecovery::DescribeGroup(GroupId group_id) const {
+  const Group* group = groups_.Find(group_id);
+  if (group == nullptr || !group->replica().IsVoterOrTarget()) return {};
+  const Replica& replica = group->replica();
+  const TargetSet voters = replica.ListOtherLiveNodes(replica.row().voters);
+  RecoverySchedule::GroupInfo info{.live_voter_count = voters.size(), .last_index = replica.log.commit_index()};
+  // A stand-in has few payloads.
+  std::ranges::remove_copy(voters, std::back_inserter(info.sources), replica.row().stand_in);
+  if (info.sources.empty()) {
+    info.sources = ListSources(replica);
+  } else {
+    // The nodes that rebuild the groups of one set of nodes then start with different sources.
+    std::ranges::rotate(info.sources, info.sources.begin() + static_cast<ptrdiff_t>(group_id % info.sources.size()));
+  }
+  return info;
 }
 
-void PayloadRecovery::LoadPage(GroupId group, Pass& pass) {
-  pass.page = Pass::Page::kLoading;
-  const ScanQuery query{.kind = ScanQuery::Kind::kMissing, .after_index = pass.cursor, .limit = GetScanLimit(pass)};
-  context_.store.PrefetchScan(group, query, [this, group] {
-    if (const auto found = passes_.find(group); found != passes_.end()) found->second.page = Pass::Page::kLoaded;
+void PayloadRecovery::LoadPage(RecoveryRun& run) {
+  run.page = RecoveryRun::Page::kLoading;
+  const ScanQuery query{.kind = ScanQuery::Kind::kMissing, .after_index = run.cursor, .limit = GetScanLimit(run)};
+  context_.store.PrefetchScan(run.group, query, [this, id = run.id] {
+    if (RecoveryRun* found = schedule_.FindRun(id)) found->page = RecoveryRun::Page::kLoaded;
   });
 }
 
-size_t PayloadRecovery::GetScanLimit(const Pass& pass) const {
+size_t PayloadRecovery::GetScanLimit(const RecoveryRun& run) const {
   const size_t limit = context_.options.recovery_batch_objects;
-  return std::min(pacer_.HasClientTraffic() ? (limit + 1) / 2 : limit, pass.scan_limit);
+  return std::min(pacer_.HasClientTraffic() ? (limit + 1) / 2 : limit, run.scan_limit);
 }
 
-std::vector<ObjectRecord> PayloadRecovery::TakeRecords(GroupId group, Pass& pass) const {
-  pass.page = Pass::Page::kAbsent;
-  std::vector<ObjectRecord> records = context_.store.ScanMissing(group, pass.cursor, GetScanLimit(pass));
-  if (records.empty()) return records;
-  records.resize(CountTurnRecords(records));
-  pass.cursor = records.back().position.index;
-  pass.scan_limit = 4 * records.size();
+std::vector<ObjectRecord> PayloadRecovery::TakeRecords(RecoveryRun& run) const {
+  run.page = RecoveryRun::Page::kAbsent;
+  std::vector<ObjectRecord> records = context_.store.ScanMissing(run.group, run.cursor, GetScanLimit(run));
+  std::erase_if(records, [&](const ObjectRecord& record) { return record.position.index > run.end_index; });
+  if (!records.empty()) records.resize(CountTurnRecords(records));
   return records;
 }
 
@@ -262,7 +280,9 @@ void PayloadRecovery::SendBatch(Batch batch) {
   batches_[tag] = std::move(batch);
   blob_fetcher_.Fetch(std::move(source), [this, tag](const BlobOutcome& outcome) {
     const Batch finished = std::move(batches_.extract(tag).mapped());
-    if (!outcome.denying_nodes.empty()) MarkPassFailed(finished.group, true);
+    if (!outcome.denying_nodes.empty()) schedule_.MarkFailed(finished.group, true);
+    if (outcome.last_source != finished.sources.front())
+      schedule_.AvoidSource(finished.group, finished.sources.front());
     if (outcome.held) Repair(finished.group, finished.records.front(), {});
     const bool may_be_intact = outcome.held || outcome.has_read_error;
     if (finished.done) finished.done(may_be_intact ? std::vector<NodeId>() : outcome.denying_nodes);
@@ -272,7 +292,7 @@ void PayloadRecovery::SendBatch(Batch batch) {
 void PayloadRecovery::SendToNextSource(Batch batch) {
   if (batch.records.empty()) batch.denying_nodes.clear();
   if (batch.records.empty() || batch.sources.empty()) {
-    if (!batch.denying_nodes.empty()) MarkPassFailed(batch.group, true);
+    if (!batch.denying_nodes.empty()) schedule_.MarkFailed(batch.group, true);
     if (batch.done) batch.done(batch.denying_nodes);
     return;
   }
@@ -291,17 +311,13 @@ void PayloadRecovery::SendToNextSource(Batch batch) {
   context_.network.Send(source, std::move(message));
 }
 
-void PayloadRecovery::MarkPassFailed(GroupId group, bool has_failed) {
-  if (const auto found = passes_.find(group); found != passes_.end()) found->second.has_failed = has_failed;
-}
-
 void PayloadRecovery::Repair(GroupId group_id, const ObjectRecord& record, const Bytes& payload) {
   Group* group = groups_.Find(group_id);
   Store& store = context_.store;
   if (group == nullptr || store.GetSpaceState() == SpaceState::kExhausted) return;
   KASKADE_COVER("recovery: repair a payload");
   group->replica().RepairPayload(record, payload);
-  MarkPassFailed(group_id, false);
+  schedule_.MarkFailed(group_id, false);
   if (store.GetMissingCount(group_id) == 0) groups_.Wake(group_id);
 }
 

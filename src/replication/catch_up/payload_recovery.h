@@ -7,12 +7,13 @@
 
 #include "replication/catch_up/blob_fetcher.h"
 #include "replication/catch_up/recovery_pacer.h"
+#include "replication/catch_up/recovery_schedule.h"
 #include "replication/group_table.h"
 
 namespace kaskade {
 
 // Rule C: pulls the payloads in the node's missing sets from whichever members hold them. Payloads that clients read
-// come first, then the groups with the fewest live copies. The pacer admits each request.
+// come first, and the others follow the RecoverySchedule. The pacer admits each request.
 class PayloadRecovery {
  public:
   PayloadRecovery(NodeContext& context, GroupTable& groups, BlobFetcher& blob_fetcher, RecoveryPacer& pacer)
@@ -38,24 +39,13 @@ class PayloadRecovery {
     std::function<void(const std::vector<NodeId>&)> done;
   };
 
-  struct Pass {
-    enum class Page : uint8_t { kAbsent, kLoading, kLoaded };
-
-    LogIndex cursor = 0;
-    Page page = Page::kAbsent;  // What the store needs for the scan from `cursor`.
-    uint64_t last_turn = 0;
-    size_t scan_limit = SIZE_MAX;  // A long scan among large objects would be wasted.
-    bool has_failed = false;       // No source had the payloads of a batch, and none has been repaired since.
-  };
-
   // Returns when the next batches may start, whatever their source, or kNever until one has ended.
   TimePoint GetStartTime() const;
   bool HasSpaceForBatch() const;
-  // Returns the pass whose turn it is. Requires: `passes_` is not empty.
-  std::map<GroupId, Pass>::iterator ChoosePass();
-  void LoadPage(GroupId group, Pass& pass);
-  size_t GetScanLimit(const Pass& pass) const;
-  std::vector<ObjectRecord> TakeRecords(GroupId group, Pass& pass) const;
+  RecoverySchedule::GroupInfo DescribeGroup(GroupId group) const;
+  void LoadPage(RecoveryRun& run);
+  size_t GetScanLimit(const RecoveryRun& run) const;
+  std::vector<ObjectRecord> TakeRecords(RecoveryRun& run) const;
   // Returns how many of the first `records` make one turn: at least one, and about the size of one request.
   size_t CountTurnRecords(const std::vector<ObjectRecord>& records) const;
   // Returns the nodes to ask, in order: first the voter whose window has the most room.
@@ -68,18 +58,16 @@ class PayloadRecovery {
   void StartBatches(GroupId group, std::vector<ObjectRecord> records, const std::vector<NodeId>& sources);
   void SendBatch(Batch batch);
   void SendToNextSource(Batch batch);
-  void MarkPassFailed(GroupId group, bool has_failed);
   void Repair(GroupId group, const ObjectRecord& record, const Bytes& payload);
 
   NodeContext& context_;
   GroupTable& groups_;
   BlobFetcher& blob_fetcher_;
   RecoveryPacer& pacer_;
-  std::map<GroupId, Pass> passes_;
+  RecoverySchedule schedule_{[this](GroupId group) { return DescribeGroup(group); }};
   std::map<GroupId, std::vector<ObjectRecord>> urgent_records_;
   std::map<uint64_t, Batch> batches_;  // In flight, by tag.
-  uint64_t turn_ = 0;
-  uint64_t batch_count_ = 0;  // Rotates between sources with equal load.
+  uint64_t batch_count_ = 0;           // Rotates between sources with equal load.
 };
 
 }  // namespace kaskade
