@@ -29,7 +29,7 @@ The rest is a list of places that took an absent record for knowledge. The model
 | Pair read | "Absent at the purge horizon" outranks the other voter's older put | It answers at index 0 |
 | Purge | Then a purged delete after b would lose to a lagging voter's put, and a late page could bring the put back | It purges nothing |
 | End of the backfill | A key that is overwritten after b is in no page, and the copy may not have that entry yet | It is whole only at its sources' applied index |
-| Source of the backfill | One that is behind b, or in the middle of a catch-up, lists an old record or none | Both are refused |
+| Source of the backfill | One that is behind b, or in the middle of a catch-up, lists an old record or none | The first is refused. The second states its newest record, which the copy must reach too. |
 | Source of a catch-up | A rebuild from it would erase everything older | Its pages start at b, and the receiver checks that |
 | Primary | Conditions, listings and primary reads use one copy | It does not finish peering, and asks for a whole voter |
 | `CopyReply` | An absent key counted as "replaced", so a retry was confirmed by a copy without the payload | It denies |
@@ -61,5 +61,9 @@ In the last run, the primary of a group with a log-only voter was killed next. A
 
 ## Checks
 
-The model holds with 3 entries in 3.3 million states, and with pair reads in 34 million. The simulator found no fault of the product in the first 40,000 seeds, which proved little: its groups have so few keys that a
+The model holds with 3 entries in 3.3 million states, and with pair reads in 35 million. The simulator found no fault of the product in the first 40,000 seeds, which proved little: its groups have so few keys that a
 backfill ended before the next fault. A seventh of the seeds now evict at once, and two thirds of those lose half or all backfill requests while faults last. 5,000 seeds then catch 6 of the 13 planted bugs. Unit tests catch all 13.
+
+With that focus, one seed in 40,000 stopped a group for good. The second whole voter was evicted, returned as a learner and was interrupted in its catch-up, and then the primary's index was damaged. My first rule
+refused a source with an unfinished catch-up, and that was the only source left. The model had passed, since it checks progress after one failure only. For the same case, a primary whose only other
+voter is log-only now purges nothing, so that the returning voter needs no rebuild.

@@ -40,7 +40,6 @@ hidden byte newest, member, count, answer, value;
 
 #define IS_LOG_ONLY(node) (node == STAND_IN && log_only_index != 0)
 #define EXISTS(node) (node != STAND_IN || has_joined)
-#define HAS_COPIED_RECORD(node) (record[node] > applied[node])
 #define VALUE_OF(index) (HAS(puts, index) -> index : 0)
 
 /* newest = the key's newest write through `index`. */
@@ -143,18 +142,17 @@ inline join_log(node, source) {
 #else
 #define HAS_REACHED_START(source) (applied[source] >= log_only_index)
 #endif
-#ifdef DROP_SOURCE_WITHOUT_COPIED_RECORD
-#define IS_AT_REST(source) true
-#else
-#define IS_AT_REST(source) !HAS_COPIED_RECORD(source)
-#endif
 #define MAY_READ_PAGE(node, source) \
-  (IS_LOG_ONLY(node) && !is_copied && source != node && HAS_REACHED_START(source) && IS_AT_REST(source))
+  (IS_LOG_ONLY(node) && !is_copied && source != node && HAS_REACHED_START(source))
 
 inline read_page(node, source) {
   has_page = true;
   page_record = (record[source] <= log_only_index -> record[source] : 0);
+#ifdef DROP_COPIED_RECORD_INDEX
   page_applied = applied[source];
+#else
+  page_applied = MAX(applied[source], record[source]);
+#endif
   source_horizon = horizon[source]
 }
 

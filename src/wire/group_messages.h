@@ -115,6 +115,8 @@ struct CatchUpRequest {
   LogIndex previous_applied = 0;  // The source's applied index at the previous page.
 };
 
+// For a backfill, `snapshot.applied` is the newest position that the source's records reflect, and the only element of
+// `snapshot.results` is the position through which they reflect every entry.
 struct CatchUpReply {
   GroupHeader header;
   uint64_t tag = 0;

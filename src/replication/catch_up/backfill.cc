@@ -33,9 +33,11 @@ TimePoint Backfill::Poll(bool is_catching_up) {
       CompleteLogOnlyCopy(replica_);
     return kNever;
   }
-  if (reader_ && (reader_term_ != replica_.row().term || failure_count_ >= kMaxFailureCount ||
+  // A member without history does not answer, so each source first gets only one attempt.
+  const bool has_failed = failure_count_ >= (source_turn_ < kReplicaCount ? 1 : kMaxFailureCount);
+  if (reader_ && (reader_term_ != replica_.row().term || has_failed ||
                   !replica_.IsRunning(reader_->source(), reader_->source_incarnation()))) {
-    source_turn_ = failure_count_ >= kMaxFailureCount ? source_turn_ + 1 : 0;
+    source_turn_ = has_failed ? source_turn_ + 1 : 0;
     reader_.reset();
   }
   if (!reader_) ChooseSource();
@@ -92,7 +94,9 @@ bool Backfill::IsUsable(const CatchUpReply& page) const {
   const LogOnlyState& state = *replica_.log_only;
   const LogPosition applied = page.snapshot.applied;
   if (KASKADE_PLANTED_BUG("backfill_from_any_source")) return true;
-  if (page.after_index > state.cursor || applied.index < std::max(state.start.index, log.purge_horizon())) return false;
+  if (page.after_index > state.cursor || page.snapshot.results.empty() ||
+      page.snapshot.results.front().position.index < std::max(state.start.index, log.purge_horizon()))
+    return false;
   return applied.term == log.last().term || applied == state.start || log.Contains(applied) ||
          FindRequestInHistory({.results = log.ListTermEnds()}, applied) == RequestPresence::kPresent;
 }

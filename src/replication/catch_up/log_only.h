@@ -40,7 +40,7 @@ void EraseLogOnlyState(Replica& replica);
 void LoadLogOnlyState(Replica& replica);
 // For the boot, before MarkLostGroups. A store that has lost mutations may lack a backfilled record or the state
 // itself, without a gap in any log. This takes the history from the `groups` that may be affected, so that they are
-// rebuilt.
+// rebuilt. It removes kLogOnlyGroup from `groups`.
 void MarkUncertainBackfills(Store& store, std::vector<StoredGroup>& groups);
 
 }  // namespace kaskade

@@ -20,9 +20,6 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
                                      size_t max_record_bytes, size_t max_payload_bytes) {
   if (!replica.HasHistory()) return std::nullopt;
   const bool is_backfill = request.IsBackfill();
-  // A record past the applied index has replaced one that the receiver would never get.
-  if (is_backfill && FindCopiedRecord(replica) && !KASKADE_PLANTED_BUG("backfill_from_unfinished_copy"))
-    return std::nullopt;
   // After an unfinished catch-up of its own the source has records past its applied index. If the cursor is among them,
   // entries that were applied since the previous page lie before it.
   const bool has_applied_more = replica.log.commit_index() != request.previous_applied;
@@ -53,7 +50,15 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   reply.records.resize(count);
   reply.snapshot = replica.log.MakeSnapshot(reply.is_last && !is_backfill);
   if (reply.is_last || is_backfill) SendTimeFloor(replica, request.header.sender, reply);
-  if (is_backfill) return reply;
+  if (is_backfill) {
+    // A record past the applied index has replaced one that the page omits, so the receiver must reach it too.
+    reply.snapshot.results = {{.position = reply.snapshot.applied}};
+    if (reply.snapshot.applied.index == 0) return std::nullopt;
+    const std::optional<ObjectRecord> copied_record = FindCopiedRecord(replica);
+    if (copied_record && !KASKADE_PLANTED_BUG("backfill_from_unfinished_copy"))
+      reply.snapshot.applied = copied_record->position;
+    return reply;
+  }
   const bool is_first_page = reply.after_index == 0 || request.cursor == request.previous_applied;
   if (is_first_page && !reply.is_last) reply.snapshot.results = replica.log.ListTermEnds();
   if (reply.is_last) replica.log.ExtendRetention();

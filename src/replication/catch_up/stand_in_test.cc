@@ -226,6 +226,25 @@ TEST_F(LogOnlyTest, StaysLogOnlyUntilItHasTheEntryThatReplacedAnUnlistedRecord) 
   EXPECT_EQ(CountObjects(3), kKeyCount);
 }
 
+TEST_F(LogOnlyTest, CompletesFromAnEvictedVoterIfTheLastWholeOneIsLost) {
+  BlockBackfill();
+  Put(cluster_, "other", "value");
+  cluster_.Crash(1);
+  cluster_.CommitEpoch([](ClusterMap& map) { map.nodes[1].evicted = true; });
+  cluster_.RunFor(100ms);
+  for (int count = 0; count < 5; ++count) Put(cluster_, "key7", "new");
+  cluster_.RunFor(2s);
+  ASSERT_EQ(cluster_.row().voters.size(), 2);
+  EXPECT_LE(GetPurgeHorizon(0), cluster_.GetStore(0).Lookup(0, "other")->record.position.index);
+  cluster_.Crash(0);
+  cluster_.Appoint(3);
+  cluster_.SetFilter({});
+  cluster_.Restart(1);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(cluster_.Read(3, "key7"), "new");
+  EXPECT_EQ(cluster_.Read(3, "key99"), "value");
+}
+
 TEST_F(LogOnlyTest, TakesThePurgeHorizonOfItsSource) {
   for (int count = 0; count < 5; ++count) Put(cluster_, "other", "value");
   cluster_.RunFor(5s);
@@ -237,13 +256,13 @@ TEST_F(LogOnlyTest, TakesThePurgeHorizonOfItsSource) {
 
 TEST_F(LogOnlyTest, RefusesThePagesOfASourceThatHasNotAppliedItsStart) {
   cluster_.SetEditor([](Message& message) {
-    if (auto* page = std::get_if<CatchUpReply>(&message)) page->snapshot.applied.index = kKeyCount;
+    if (auto* page = std::get_if<CatchUpReply>(&message)) page->snapshot.results.at(0).position.index = kKeyCount;
   });
   cluster_.RunFor(12s);
   EXPECT_LE(CountObjects(3), 3);
 }
 
-TEST_F(LogOnlyTest, GetsNoPageFromAVoterWithAnUnfinishedCatchUp) {
+TEST_F(LogOnlyTest, StaysLogOnlyUntilItHasWhatAnUnfinishedCatchUpOfItsSourceCopied) {
   BlockBackfill();
   ObjectRecord copied = cluster_.GetStore(1).Lookup(0, "key99")->record;
   copied.position.index += 1000;
@@ -252,10 +271,10 @@ TEST_F(LogOnlyTest, GetsNoPageFromAVoterWithAnUnfinishedCatchUp) {
   cluster_.Crash(0);
   cluster_.Crash(1);
   cluster_.Restart(1);
-  const size_t object_count = CountObjects(3);
   cluster_.SetFilter({});
   cluster_.RunFor(5s);
-  EXPECT_EQ(CountObjects(3), object_count);
+  EXPECT_EQ(CountObjects(3), kKeyCount - 1);
+  EXPECT_TRUE(IsLogOnly());
 }
 
 class LogOnlyAppointmentTest : public LogOnlyTest {

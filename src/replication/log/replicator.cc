@@ -188,6 +188,10 @@ void Replicator::Sweep() {
   for (Progress& progress : members_) {
     if (progress.missing_count != 0 || progress.space != SpaceState::kNormal) progress.send_now = true;
     needs_purge |= progress.live && progress.space != SpaceState::kNormal;
+    // The second whole copy is then a past member, which must not have to give up its position when it returns.
+    if (progress.log_only_index != 0 && Contains(replica_.row().voters, progress.member) &&
+        replica_.row().voters.size() < kReplicaCount)
+      durable_commit_index = 0;
     // A learner without space may never catch up, and a rebuild frees more of it than the tombstones would.
     if (Contains(replica_.row().voters, progress.member) || (progress.live && !IsStuck(progress))) {
       durable_commit_index = std::min(durable_commit_index, progress.durable_commit_index);
