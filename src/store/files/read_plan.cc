@@ -1,6 +1,7 @@
 #include "store/files/read_plan.h"
 
 #include <algorithm>
+#include <thread>
 #include <tuple>
 #include <utility>
 
@@ -10,6 +11,18 @@ namespace {
 constexpr uint64_t kMaxMergedGapBytes = 4096;  // Such a gap rarely holds a whole page.
 // The queued requests lie within this many bytes of one file, or are only two.
 constexpr uint64_t kMaxQueuedSpanBytes = 2 * ReadPlan::kMaxRequestBytes;
+// Flash takes far less for a request. On a hard disk, the first one after an urgent read would delay the next such read
+// by its seek.
+constexpr Duration kSlowRequestTime = 800us;
+constexpr Duration kMaxPause = 50ms;  // Before each request, so that a busy disk still gives a rebuild a share.
+constexpr Duration kPausePollInterval = 500us;
+
+void WaitUntilIdle(const WorkerPool& pool) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kMaxPause;
+  while (pool.GetLongestTaskTime() != Duration() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kPausePollInterval);
+  }
+}
 
 }  // namespace
 
@@ -43,7 +56,7 @@ void ReadPlan::StartLoading() {
     request.file->StartReadahead(request.offset, request.end - request.offset);
 }
 
-void ReadPlan::Load() {
+void ReadPlan::Load(const WorkerPool& urgent_readers) {
   const std::vector<Range> requests = TakeRequests();
   auto next = requests.begin();
   for (auto oldest = requests.begin(); oldest != requests.end(); ++oldest) {
@@ -53,7 +66,10 @@ void ReadPlan::Load() {
       next->file->StartReadahead(next->offset, next->end - next->offset);
     }
     const uint64_t end = std::min(oldest->end, oldest->file->GetSize());
+    const TimePoint start_time = std::chrono::steady_clock::now();
     if (end > oldest->offset) std::ignore = oldest->file->LoadIntoCache(end - 1, 1);
+    const bool is_slow = std::chrono::steady_clock::now() - start_time >= kSlowRequestTime;
+    if (is_slow && next != requests.end()) WaitUntilIdle(urgent_readers);
   }
 }
 

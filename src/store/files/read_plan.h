@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/worker_pool.h"
 #include "store/files/file_system.h"
 
 namespace kaskade {
@@ -18,8 +19,9 @@ class ReadPlan {
 
   // Queues all requests at the device.
   void StartLoading();
-  // Returns when all are done. It keeps the device busy, but its queue so short that other requests hardly wait.
-  void Load();
+  // Returns when all are done. It keeps the device busy, but its queue so short that other requests hardly wait. On a
+  // slow device it also pauses briefly while a task of `urgent_readers` runs.
+  void Load(const WorkerPool& urgent_readers);
 
  private:
   struct Range {

@@ -43,7 +43,7 @@ Burst LoadPayloads(const StoreState& state, GroupInstance instance, LogIndex aft
   };
   state.index.Scan(MakeIndexKey(instance, IndexKeySpace::kByIndex, after_index + 1),
                    MakeIndexLimit(instance, IndexKeySpace::kByIndex), add_record);
-  plan.Load();
+  plan.Load(state.context.readers);
   return burst;
 }
 
@@ -159,7 +159,7 @@ void RebuildReader::StartBlobBurst() {
         for (uint64_t bytes = 0; next != windows.end() && bytes < kBurstBytes; ++next) {
           bytes += PlanBlobRead(state_.context, next->key, next->offset, kBurstBytes, plan);
         }
-        plan.Load();
+        plan.Load(state_.context.readers);
         windows.erase(next, windows.end());
         return std::move(windows);
       },

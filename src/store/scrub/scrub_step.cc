@@ -32,7 +32,7 @@ bool VerifyBlobFile(const StoreContext& context, const IndexedRecord& indexed, S
   const BlobKey key{cursor.instance, *record.blob};
   step.charged_bytes += std::clamp(SubtractOrZero(record.size, cursor.blob_offset), kMinChargedBytes, step.max_bytes);
   if (ReadPlan plan; !context.is_in_memory && PlanBlobRead(context, key, cursor.blob_offset, step.max_bytes, plan) != 0)
-    plan.Load();
+    plan.Load(context.readers);
   if (IsDamage(VerifyBlobRange(context, key, record.size, cursor.blob_offset, static_cast<uint32_t>(step.max_bytes)))) {
     step.suspect_blobs.push_back({key, std::string(record.key)});
     return true;
@@ -58,7 +58,7 @@ void VerifyPackedBlobs(const StoreContext& context, const RecordIndex& index, Sc
     step.charged_bytes += extent.size;
     if (!context.is_in_memory) PlanBlobRead(context, extent.key, 0, extent.size, plan);
   }
-  plan.Load();
+  plan.Load(context.readers);
   std::map<GroupInstance, std::set<RequestId>> damaged_blobs;
   for (const PackExtent& extent : extents) {
     if (extent.key.instance == kUnknownInstance || context.packs->FindSize(extent.key) != extent.size) continue;
@@ -99,7 +99,7 @@ Status VerifySegment(const StoreContext& context, ScrubStep& step) {
   if (!file.ok()) return file.status();
   ReadPlan plan;
   if (!context.is_in_memory) plan.AddRange(*file, GetOffset(start), end - start);
-  plan.Load();
+  plan.Load(context.readers);
   while (step.cursor.blob_offset < end) KASKADE_RETURN_IF_ERROR(VerifyBatch(context, **file, step));
   step.is_finished = step.cursor.blob_offset >= step.segment_end;
   return {};

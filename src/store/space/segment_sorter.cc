@@ -26,7 +26,7 @@ struct SegmentSorter::Window {
     if (file.ok() && !context.is_in_memory) {
       ReadPlan plan;
       plan.AddRange(*file, GetOffset(position), step_end - position);
-      plan.Load();
+      plan.Load(context.readers);
     }
     while (status.ok() && position < step_end) status = ReadCandidates(context, **file, position, candidates);
     if (!status.ok() || position >= end) FinishSegment(status.ok());

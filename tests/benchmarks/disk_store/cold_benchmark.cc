@@ -291,6 +291,13 @@ int RunBenchmark(int argument_count, char** arguments) {
   app.add_flag("--sparse", settings.is_sparse, "Write no bytes of packed blobs, and measure only the start");
   CLI11_PARSE(app, argument_count, arguments);
   if (settings.object_count < settings.group_count) throw std::invalid_argument("--objects must be at least --groups");
+  const bool is_packed = settings.object_bytes > kMaxInlineBytes && settings.object_bytes <= kMaxPackedBlobSize;
+  const uint64_t required_bytes = settings.is_sparse && is_packed ? 0 : settings.object_count * settings.object_bytes;
+  if (required_bytes >
+      std::filesystem::space(std::filesystem::absolute(settings.store.directory).parent_path()).available / 4) {
+    throw std::invalid_argument(
+        fmt::format("the {} bytes of the objects exceed a quarter of the free space", required_bytes));
+  }
   Benchmark(settings).Run();
   std::filesystem::remove_all(settings.store.directory);
   return 0;
