@@ -83,6 +83,7 @@ bug, named after its symptom.
 - [The store's index and caches](store-index.md)
 - [The index: from RocksDB to sorted runs](store-sorted-runs.md)
 - [Garbage collection and full disks](store-garbage-collection.md)
+- [Credits, and a reserve that another program cannot take at once](space-credits.md)
 - [Packed blobs](packed-blobs.md)
 - [Running out of inodes](inodes.md)
 - [Sync latency at low load](sync-latency.md)

@@ -36,7 +36,7 @@ Rule E lost no write and gave no wrong answer. All losses were in what the opera
 ## What remains
 
 - With 3 or 5 witnesses and one rack down, a restarted witness needs the monitors that were named. If one of those restarts too, or died under 2 s before, the map waits for the rack or for `rebuild-map`.
-- A late node that has seen no abandoned epoch, and whose only displaced write in a group is in its log's tail, files it as `truncated`. On a full disk it drops it.
+- A late node that has seen no abandoned epoch, and whose only displaced write in a group is in its log's tail, files it as `truncated`. On a full disk it dropped it, which is [fixed](space-credits.md#the-quarantine).
 - The epoch that raises the version can also register an old node that was down. That node is refused at once, and was marked down 0.7 s later.
 - Damage in the middle of a witness file, or the loss of its newer half, returns an earlier state under the same file ID. That counts as one of the f tolerated losses, like a rollback.
 

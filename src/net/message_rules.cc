@@ -72,7 +72,7 @@ constexpr Routes GetRoutes() {
     return kNodeToNode;
   }
   if (kIsOneOf<T, PayloadFloorNotice, VerificationRequest, VerificationReply>) return kNodeToNode;
-  if (kIsOneOf<T, Offer, EpochRequest, EpochReply, HandoverRequest>) return kNodeToNode;
+  if (kIsOneOf<T, Offer, EpochRequest, EpochReply, HandoverRequest, CreditNotice>) return kNodeToNode;
   if (kIsOneOf<T, TermRequestBatch>) return kNodeToMonitor;
   if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes, WaitReport, CopyLagReport>)
     return kNodeToMonitor;

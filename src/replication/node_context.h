@@ -11,6 +11,7 @@
 #include "map/cluster_map.h"
 #include "objects/records/modification_clock.h"
 #include "replication/election/disk_trust.h"
+#include "replication/log/peer_credits.h"
 #include "replication/options.h"
 #include "replication/quarantine/quarantine.h"
 #include "store/store.h"
@@ -114,7 +115,6 @@ struct NodeContext {
   GroupHost& host;
   DataCounters counters;
   size_t running_catch_ups = 0;
-  size_t uncommitted_bytes = 0;       // Of the groups that this node leads.
   size_t pending_reads = 0;           // Prefetches and payload reads that requests have started in the store.
   Epoch snapshot_epoch = 0;           // The node has seen every map from this one on, and none skips epochs.
   RateLimiter stand_in_limiter{1ms};  // For GroupOptions::stand_in_page_interval.
@@ -123,6 +123,7 @@ struct NodeContext {
   std::map<NodeId, uint64_t> answered_tags;  // The highest tag of a bulk reply from each node.
   // The nodes that have sent no bulk reply since a catch-up request timed out, with the time for the next request.
   std::map<NodeId, TimePoint> silent_sources;
+  PeerCredits peer_credits;
   Quarantine quarantine{store, clock};
   ModificationClock modification_clock{clock};
 };

@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/records.h"
+#include "base/space_use.h"
 
 namespace kaskade {
 
@@ -72,28 +73,6 @@ struct StoreStatistics {
   uint64_t unwritten_bytes = 0;  // Of mutations that wait in memory for the disk.
   Duration pending_read_time{};  // How long the oldest read of a record or a small payload has been running.
   uint64_t capacity_bytes = 0;   // The size of the file system, or a lower limit of the store.
-};
-
-// Bounds the uncommitted entries of a primary, since voters with the same free space must store the uncommitted puts of
-// all groups before they can commit a delete.
-struct UncommittedLimits {
-  bool AdmitsPut(uint64_t put_bytes, uint64_t group_uncommitted_bytes, uint64_t node_uncommitted_bytes) const {
-    if (node_uncommitted_bytes <= node_bytes || group_uncommitted_bytes + put_bytes <= group_bytes) return true;
-    // A put may pass `group_bytes`, so that a stalled group blocks no other. Twice `node_bytes` bounds those puts.
-    return group_uncommitted_bytes <= group_bytes && node_uncommitted_bytes / 2 <= node_bytes;
-  }
-
-  uint64_t group_bytes = UINT64_MAX;
-  uint64_t node_bytes = UINT64_MAX;  // For all groups that the node leads.
-};
-
-// Which new records a store takes, so that the work that frees space can always finish. Each value refuses what the one
-// before it refuses. No-ops and the entries of a log adoption are exempt, since their number is bounded.
-enum class WriteLimit : uint8_t {
-  kNone,
-  kUrgentPuts,  // Takes a put only if its group can commit nothing otherwise, and so no delete.
-  kDeletes,     // Takes only what frees at least the space that it needs.
-  kPaused,      // Takes nothing until the disk or the background work has caught up.
 };
 
 // A node's durable state: for each group a log tail, the newest record of each key, payloads and request results.
@@ -187,14 +166,14 @@ class Store {
   virtual Sequence RequestSync() = 0;
   // The driver polls the node whenever this advances.
   virtual Sequence GetDurableSequence() const = 0;
-  // Whether the disk is so far behind that the node must accept no payloads for now.
+  // Whether the disk or the work that frees its space is so far behind that payloads should wait.
   virtual bool IsBacklogged() const = 0;
+  // Returns the bytes of disk space that the store takes for `use` now. Each mutation lowers it. It is 0 for every use
+  // while the mutations that wait for the disk fill their memory limit.
+  virtual uint64_t GetCredit(SpaceUse use) const = 0;
+  bool HasCredit(SpaceUse use) const { return GetCredit(use) != 0; }
+  // While it is kNormal, a lack of credit ends by itself, since garbage counts as free.
   virtual SpaceState GetSpaceState() const = 0;
-  // May change with each mutation.
-  virtual WriteLimit GetWriteLimit() const = 0;
-  virtual UncommittedLimits GetUncommittedLimits() const { return {}; }
-  // Whether tombstones may take space that objects need, so that purge horizons should advance as far as they can.
-  virtual bool NeedsTombstonePurge() const = 0;
   virtual StoreStatistics GetStatistics() const = 0;
 
   // Records. These calls are always correct, but may wait for the disk unless they were prefetched.

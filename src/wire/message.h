@@ -8,6 +8,7 @@
 #include "wire/admin_messages.h"
 #include "wire/client_messages.h"
 #include "wire/control_messages.h"
+#include "wire/credit_messages.h"
 #include "wire/feed_messages.h"
 #include "wire/group_messages.h"
 #include "wire/index_messages.h"
@@ -81,6 +82,8 @@ using MessageVariant = std::variant<
     OutdatedClientRequest, OutdatedClientReply,
     // quarantine_messages.h
     QuarantineRequest, QuarantineReply, QuarantineReport,
+    // credit_messages.h
+    CreditNotice,
     // feed_messages.h
     FeedPollRequest, FeedPollReply, FeedPageRequest, FeedPageReply,
     // index_messages.h

@@ -10,6 +10,7 @@ from cluster.mounts import get_data_directory
 from cluster.status_codes import NO_SPACE, OK
 
 PAYLOAD = os.urandom(4096)
+MISSED_PUT_COUNT = 1000
 
 
 def fill_cluster(client, key_size, data=PAYLOAD):
@@ -17,6 +18,23 @@ def fill_cluster(client, key_size, data=PAYLOAD):
     results = run_requests(lambda key: client.put_object(key, data), make_keys(60_000, key_size))
     assert_promise(set(results) - {OK} == {NO_SPACE}, count_codes(results))
     return results.get(OK, [])
+
+
+def put_until_refused(keys, put_object):
+    """Returns the keys that were not stored."""
+    results = run_requests(put_object, keys)
+    assert set(results) <= {OK, NO_SPACE}, count_codes(results)
+    stored_keys = set(results.get(OK, []))
+    return [key for key in keys if key not in stored_keys]
+
+
+def put_past_full_voter(cluster, node, keys, put_object):
+    """Stores all `keys`. The voter `node` grants no credit for them, so it is down for some, and then lacks records."""
+    while keys := put_until_refused(keys, put_object):
+        cluster.apply_fault("stop", f"node:{node}")
+        assert not put_until_refused(keys[:MISSED_PUT_COUNT], put_object)
+        cluster.apply_fault("restart", f"node:{node}")
+        keys = keys[MISSED_PUT_COUNT:]
 
 
 def delete_objects(client, keys):

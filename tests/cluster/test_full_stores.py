@@ -7,7 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
-from cluster.full_stores import PAYLOAD, count_stored_bytes, delete_objects, fill_cluster, wait_for_promise
+from cluster.full_stores import (
+    PAYLOAD,
+    count_stored_bytes,
+    delete_objects,
+    fill_cluster,
+    put_past_full_voter,
+    wait_for_promise,
+)
 from cluster.harness import TIMEOUT_S
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, get_data_directory
@@ -80,7 +87,7 @@ def test_replica_that_fills_first_serves_again_after_deletes():
         cluster.start(nodes=3, groups=4)
         with BulkClient(cluster) as client:
             keys = make_keys(12_000, 200)
-            assert set(run_requests(lambda key: client.put_object(key, PAYLOAD), keys)) == {OK}
+            put_past_full_voter(cluster, 2, keys, lambda key: client.put_object(key, PAYLOAD))
             delete_objects(client, keys)
             result = cluster.run("wait-clean", "--timeout-s", TIMEOUT_S - 10, check=False)
             assert_promise(result.returncode == 0, result.stderr)
@@ -94,8 +101,8 @@ def test_replica_stays_within_its_capacity(start_cluster):
     cluster.apply_fault("stop", "node:2")
     cluster.start(capacity_bytes=capacity_bytes)
     with BulkClient(cluster) as client:
-        results = run_requests(lambda key: client.put_object(key, PAYLOAD, os.urandom(1024)), make_keys(8000, 200))
-        assert set(results) == {OK}
+        keys = make_keys(8000, 200)
+        put_past_full_voter(cluster, 2, keys, lambda key: client.put_object(key, PAYLOAD, os.urandom(1024)))
     cluster.apply_fault("kill", "node:2")
     stored_bytes = count_stored_bytes(cluster, 2)
     assert_promise(stored_bytes < capacity_bytes * 1.25, stored_bytes)
@@ -136,13 +143,7 @@ def test_deleted_metadata_leaves_space_for_objects(start_cluster):
 
 @pytest.mark.parametrize(
     "lost_files",
-    [
-        "one_run",
-        "manifests",
-        "half_of_the_runs",
-        "all_runs",
-        pytest.param("half_of_each_run", marks=mark_known_issue("a salvage copies intact blocks", is_certain=False)),
-    ],
+    ["one_run", "manifests", "half_of_the_runs", "all_runs", "half_of_each_run"],
 )
 def test_full_node_starts_with_a_damaged_index(lost_files):
     with create_cluster_on_ext4({node: 48 for node in range(3)}) as cluster:
@@ -160,7 +161,9 @@ def test_full_node_starts_with_a_damaged_index(lost_files):
         for path in lost_paths.get(lost_files, run_paths):
             size = path.stat().st_size
             intact_size = size // 2 if lost_files == "half_of_each_run" else 0
-            path.write_bytes(path.read_bytes()[:intact_size].ljust(size, b"\0"))
+            with path.open("r+b") as file:  # The file system has no free block.
+                file.seek(intact_size)
+                file.write(bytes(size - intact_size))
         restart = cluster.start_command("cluster", "fault", cluster.directory, "restart", "node:0")
         try:
             wait_for_promise(

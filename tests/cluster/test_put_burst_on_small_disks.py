@@ -6,19 +6,14 @@ import pytest
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.full_stores import delete_objects
-from cluster.known_issues import mark_known_issue
 from cluster.mounts import create_cluster_on_ext4
 from cluster.status_codes import OK
 
 PAYLOAD = os.urandom(128 * 1024)  # The largest inline payload.
 BURST_PUT_COUNT = 128
-REASON = "a primary does not know the free space of its followers"
 
 
-@pytest.mark.parametrize(
-    "first_size_mib, group_count",
-    [(32, 4), (32, 16), pytest.param(64, 1, marks=mark_known_issue(REASON, is_certain=False))],
-)
+@pytest.mark.parametrize("first_size_mib, group_count", [(32, 4), (32, 16), (64, 1)])
 def test_objects_can_be_deleted_after_a_burst(first_size_mib, group_count):
     with create_cluster_on_ext4({0: first_size_mib, 1: 32, 2: 32}) as cluster:
         cluster.start(nodes=3, groups=group_count)

@@ -4,7 +4,7 @@ import concurrent.futures
 import os
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4
 from cluster.status_codes import OK
 from promises.markers import requires_rounds
@@ -22,7 +22,6 @@ def list_keys_of_node_0(cluster):
 
 
 @requires_rounds
-@mark_known_issue("a primary counts the puts of stalled groups against all its groups", is_certain=False)
 def test_serving_groups_accept_puts_beside_stalled_groups():
     with create_cluster_on_ext4(dict.fromkeys(range(4), 32)) as cluster:
         cluster.start(nodes=4, racks=4, groups=1024)

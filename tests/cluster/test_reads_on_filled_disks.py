@@ -6,14 +6,13 @@ import time
 from subprocess import DEVNULL
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4, get_data_directory, keep_file_systems_full, mount_tmpfs
 from cluster.status_codes import NOT_FOUND, OK, OUTCOME_UNKNOWN
 
 NODES = range(3)
 
 
-@mark_known_issue("a read waits for an uncommitted write of its key, which full disks never commit", is_certain=False)
 def test_keys_with_uncommitted_deletes_are_readable(unstarted_cluster):
     cluster = unstarted_cluster
     with contextlib.ExitStack() as stack:
@@ -31,7 +30,6 @@ def test_keys_with_uncommitted_deletes_are_readable(unstarted_cluster):
         assert_promise(set(codes) <= {OK, NOT_FOUND}, f"the gets, and lastly the listing, exit with {codes}")
 
 
-@mark_known_issue("a group that gets a new primary commits no entry of that term", is_certain=False)
 def test_an_unchanged_prefix_can_be_listed():
     with create_cluster_on_ext4(dict.fromkeys(NODES, 100)) as cluster:
         cluster.start(nodes=len(NODES), groups=12)

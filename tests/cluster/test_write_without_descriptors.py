@@ -5,12 +5,11 @@ import resource
 from pathlib import Path
 
 from cluster.bulk_client import BulkClient
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 
 PAYLOAD = os.urandom(3 << 20)
 
 
-@mark_known_issue("the store ends the process if it cannot create a staging file")
 def test_node_outlives_a_put_without_free_descriptors(start_cluster):
     cluster = start_cluster(nodes=3, groups=1)
     pid = cluster.get_pid("node-2")

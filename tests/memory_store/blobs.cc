@@ -49,7 +49,7 @@ void MemoryStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, Chu
   KASKADE_CHECK(ComputeCrc32c(chunk.data.view()) == chunk.crc32c);
   Status status;
   if (!HasCompleteBlob(group, blob) && offset + chunk.data.size() > staged_size) {
-    if (space_state_ == SpaceState::kExhausted) {
+    if (!HasCredit(SpaceUse::kPayload)) {
       status = MakeError(StatusCode::kNoSpace, "the disk is full");
     } else {
       incomplete_blobs_[{group, blob}].append(chunk.data.view().substr(staged_size - offset));

@@ -79,6 +79,7 @@ void MemoryStore::RunBackgroundWork() {
   cache_salt_ = random_();
   loaded_key_hashes_.clear();
   replaced_blobs_.clear();
+  garbage_bytes_ = 0;
   for (const auto& [id, group] : image_.groups) {
     std::vector<std::string> purged_keys;
     for (const auto& [key, object] : group.objects) {
@@ -121,15 +122,6 @@ StoreStatistics MemoryStore::GetStatistics() const {
   StoreStatistics statistics = statistics_;
   statistics.available_bytes = space_state_ == SpaceState::kNormal ? available_bytes_ : 0;
   return statistics;
-}
-
-void MemoryStore::SetWriteLimit(WriteLimit limit, uint64_t mutation_count) {
-  write_limit_ = limit;
-  write_limit_sequence_ = image_.sequence + mutation_count;
-}
-
-WriteLimit MemoryStore::GetWriteLimit() const {
-  return image_.sequence >= write_limit_sequence_ ? write_limit_ : WriteLimit::kNone;
 }
 
 bool MemoryStore::IsCached(GroupId /*group*/, std::string_view key) const {

@@ -43,8 +43,13 @@ class MemoryStore : public Store {
   void SetBacklogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
   void SetScrubbedIndex(LogIndex index) { scrubbed_index_ = index; }
   void SetSpaceState(SpaceState state) { space_state_ = state; }
-  // `limit` applies once the store has taken `mutation_count` further mutations.
-  void SetWriteLimit(WriteLimit limit, uint64_t mutation_count = 0);
+  // Takes away the credit of `use` and of the uses before it, once the store has taken `mutation_count` more mutations.
+  void DenyCredit(std::optional<SpaceUse> use, uint64_t mutation_count = 0);
+  // Leaves the store `free_bytes` for what it does not hold yet, or any number. Its credits and its state then follow
+  // from what it stores, and what it drops is garbage until RunBackgroundWork.
+  void LimitFreeBytes(std::optional<uint64_t> free_bytes, uint64_t reserve_bytes = 0);
+  // Requires: the free bytes are limited.
+  int64_t CountFreeBytes() const;
   void SetAvailableBytes(uint64_t available_bytes) { available_bytes_ = available_bytes; }
   void SetSyncTimes(Duration pending_sync_time, Duration last_sync_time);
   // Damages the payload of the key's applied record. Returns false if the store holds none.
@@ -80,9 +85,8 @@ class MemoryStore : public Store {
   Sequence GetDurableSequence() const override { return durable_image_.sequence; }
   bool IsBacklogged() const override { return is_backlogged_; }
   LogIndex GetScrubbedIndex(GroupId /*group*/) const override { return scrubbed_index_; }
-  SpaceState GetSpaceState() const override { return space_state_; }
-  WriteLimit GetWriteLimit() const override;
-  bool NeedsTombstonePurge() const override { return space_state_ != SpaceState::kNormal; }
+  SpaceState GetSpaceState() const override;
+  uint64_t GetCredit(SpaceUse use) const override;
   StoreStatistics GetStatistics() const override;
 
   bool IsCached(GroupId group, std::string_view key) const override;
@@ -142,6 +146,7 @@ class MemoryStore : public Store {
   Status FinishBlob(const BlobKey& key, uint64_t size, uint32_t crc32c);
   void RunCallback(std::function<void()> callback);
   void DeliverRange(const MemoryPayload& payload, uint64_t offset, uint32_t length, ReadCallback done);
+  uint64_t CountLiveBytes() const;
   bool DrawFlag(double probability);
 
   const MemoryGroup& GetGroup(GroupId group) const;
@@ -168,8 +173,11 @@ class MemoryStore : public Store {
   bool is_backlogged_ = false;
   LogIndex scrubbed_index_ = 0;
   SpaceState space_state_ = SpaceState::kNormal;
-  WriteLimit write_limit_ = WriteLimit::kNone;
-  Sequence write_limit_sequence_ = 0;
+  std::optional<uint64_t> capacity_bytes_;
+  uint64_t reserve_bytes_ = 0;
+  uint64_t garbage_bytes_ = 0;
+  std::optional<SpaceUse> denied_use_;
+  Sequence denial_sequence_ = 0;
   uint64_t available_bytes_ = uint64_t{1} << 40;  // While `space_state_` is kNormal.
   StoreStatistics statistics_;
 };

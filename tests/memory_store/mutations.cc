@@ -10,7 +10,9 @@ namespace kaskade {
 
 template <typename GroupChange>
 void MemoryStore::Mutate(GroupId group, GroupChange change) {
+  const uint64_t live_bytes = capacity_bytes_ ? CountLiveBytes() : 0;
   change(image_.groups[group]);
+  if (capacity_bytes_) garbage_bytes_ += live_bytes - std::min(live_bytes, CountLiveBytes());
   pending_changes_.push_back({++image_.sequence, false, [group, change = std::move(change)](MemoryImage& image) {
                                 change(image.groups[group]);
                               }});

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4
 from cluster.status_codes import OK
 from promises.faults import apply_faults
@@ -33,19 +33,13 @@ def put_after_deletes(cluster, restarts_nodes):
     assert_promise(code == OK and load_percents == [100] * 3, f"code {code}, load_percent {load_percents}")
 
 
-@pytest.mark.parametrize(
-    "restarts_nodes",
-    [False, pytest.param(True, marks=mark_known_issue("only a checkpoint finds the garbage", is_certain=False))],
-)
+@pytest.mark.parametrize("restarts_nodes", [False, True])
 def test_deleted_uncached_objects_count_as_garbage(disk_directory, start_cluster, restarts_nodes):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=100 * 2**20, sync_delay_ms=20)
     put_after_deletes(cluster, restarts_nodes)
 
 
-@pytest.mark.parametrize(
-    "size_mib",
-    [160, pytest.param(110, marks=mark_known_issue("staged chunks pass the reserve", is_certain=False))],
-)
+@pytest.mark.parametrize("size_mib", [160, 110])
 def test_large_put_waits_for_garbage_collection(size_mib):
     with create_cluster_on_ext4(dict.fromkeys(range(3), size_mib)) as cluster:
         cluster.start(nodes=3, groups=1)

@@ -1,11 +1,13 @@
 """A group with one full voter still serves reads and deletes after the failure of one other voter."""
 
+import functools
 import os
 import time
 
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
+from cluster.full_stores import put_past_full_voter, put_until_refused
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory
 from cluster.status_codes import OK
@@ -13,6 +15,7 @@ from promises.faults import apply_faults
 
 PAYLOAD = os.urandom(4096)
 FULL_NODE = 2
+REASON = "a voter that has no space for the records that it has missed cannot form a pair"
 
 
 def put_objects(cluster, keys):
@@ -53,14 +56,19 @@ def test_one_failure_beside_a_file_system_that_another_program_filled(role):
         assert_group_serves(cluster, keys[0].decode())
 
 
-@mark_known_issue("a voter without space for its group's records cannot form a pair", is_certain=False)
 @pytest.mark.parametrize("role", ["primary", "follower"])
-def test_one_failure_beside_a_smaller_disk(start_cluster, role):
+@pytest.mark.parametrize("misses_puts", [False, pytest.param(True, marks=mark_known_issue(REASON, is_certain=False))])
+def test_one_failure_beside_a_smaller_disk(start_cluster, role, misses_puts):
     keys = make_keys(6000, 1000)
     cluster = start_cluster(nodes=3, groups=1, eviction_delay_ms=1000)
     apply_faults(cluster, "stop", FULL_NODE)
     cluster.start(capacity_bytes=10_000_000)  # Applies only to the stopped node.
     cluster.wait_until_clean()
-    put_objects(cluster, keys)
+    with BulkClient(cluster) as client:
+        put = functools.partial(client.put_object, data=PAYLOAD)
+        if misses_puts:
+            put_past_full_voter(cluster, FULL_NODE, keys, put)
+        else:
+            assert put_until_refused(keys, put)
     kill_voter(cluster, role)
     assert_group_serves(cluster, keys[0].decode())

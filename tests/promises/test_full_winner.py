@@ -1,16 +1,21 @@
 """A full voter that wins a ballot and cannot catch up does not stop a group whose other two voters are healthy."""
 
 import contextlib
+import functools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
+import pytest
+
+from cluster.bulk_client import BulkClient, make_keys
+from cluster.full_stores import put_past_full_voter, put_until_refused
 from cluster.known_issues import assert_promise, mark_known_issue
-from cluster.status_codes import OK
 from promises.clients import NativeClient
 from promises.faults import apply_faults, apply_monitor_faults
 from promises.history import Outcome
 from promises.markers import requires_rounds
+
+REASON = "beside a voter that lacks records, a takeover starts a term that cannot commit"
 
 
 def test_primary_pauses_beside_a_full_successor_without_monitors(start_cluster):
@@ -23,8 +28,8 @@ def test_primary_pauses_beside_a_full_successor_without_monitors(start_cluster):
     cluster.wait_until_clean()
     with contextlib.closing(NativeClient(cluster.config_path, 15_000)) as client:
         with BulkClient(cluster) as bulk_client:
-            results = run_requests(lambda key: bulk_client.put_object(key, bytes(4096)), make_keys(6000, 1000))
-        assert set(results) == {OK}, count_codes(results)
+            keys = make_keys(6000, 1000)
+            put_past_full_voter(cluster, full_node, keys, lambda key: bulk_client.put_object(key, bytes(4096)))
         primary = cluster.run_json("locate", "key")["primary"]
         assert primary != full_node
         apply_monitor_faults(cluster, "kill")
@@ -40,7 +45,7 @@ def test_primary_pauses_beside_a_full_successor_without_monitors(start_cluster):
     assert_promise(all(reply.outcome is Outcome.OK for reply in replies), replies)
 
 
-def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary):
+def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary, misses_puts):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.wait_until_clean()
     row = cluster.run_json("locate", "key")
@@ -49,14 +54,18 @@ def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary):
     apply_faults(cluster, "fill-disk", third_voter)
     with contextlib.closing(NativeClient(cluster.config_path, 5_000)) as client:
         with BulkClient(cluster) as bulk_client:
-            results = run_requests(lambda key: bulk_client.put_object(key, bytes(4096)), make_keys(600, 1000))
-        assert set(results) == {OK}, count_codes(results)
-        assert client.put("unchanged", "first:100", None).outcome is Outcome.OK
+            assert client.put("unchanged", "first:100", None).outcome is Outcome.OK
+            assert client.put("deleted", "first:100", None).outcome is Outcome.OK
+            put = functools.partial(bulk_client.put_object, data=bytes(4096))
+            if misses_puts:
+                put_past_full_voter(cluster, third_voter, make_keys(600, 1000), put)
+            else:
+                assert put_until_refused(make_keys(600, 1000), put)
         assert cluster.run_json("locate", "key")["primary"] == primary
         apply_monitor_faults(cluster, "kill")
         cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60_000)
         time.sleep(0.5)  # The node reads its injected faults periodically.
-        client.put("key", "value:100", None)  # Starts a sync. It cannot commit.
+        client.delete("deleted", None)  # Starts a sync.
         if pauses_primary:
             apply_faults(cluster, "pause", primary)
             client.list_objects("unchanged", 10)  # Requests a takeover.
@@ -70,10 +79,10 @@ def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary):
 
 def test_reads_continue_beside_a_hung_primary_and_a_full_voter(start_cluster):
     """The other two voters cannot commit a first entry, so the primary must not hand the group over."""
-    assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary=False)
+    assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary=False, misses_puts=True)
 
 
 @requires_rounds
-@mark_known_issue("a takeover starts a term that cannot commit", is_certain=False)
-def test_reads_continue_after_a_pause_of_the_hung_primary(start_cluster):
-    assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary=True)
+@pytest.mark.parametrize("misses_puts", [False, pytest.param(True, marks=mark_known_issue(REASON, is_certain=False))])
+def test_reads_continue_after_a_pause_of_the_hung_primary(start_cluster, misses_puts):
+    assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary=True, misses_puts=misses_puts)

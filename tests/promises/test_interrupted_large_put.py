@@ -4,7 +4,7 @@ import os
 import signal
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4, get_data_directory, keep_file_systems_full
 from cluster.processes import pause_process
 from cluster.status_codes import NO_SPACE, OK
@@ -28,7 +28,6 @@ def discard_entry(cluster, primary, followers):
 
 
 @requires_rounds
-@mark_known_issue("the group settles only an inline put", is_certain=False)
 def test_interrupted_large_put_has_a_known_outcome_on_full_disks(tmp_path):
     (tmp_path / "value").write_bytes(os.urandom(500_000))
     with create_cluster_on_ext4(dict.fromkeys(NODES, 64)) as cluster:

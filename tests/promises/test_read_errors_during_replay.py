@@ -116,16 +116,18 @@ def test_node_discards_unreadable_batches_beside_a_down_voter_only_on_request(mo
         assert deployment.get_object("key") == b"value"
 
 
-def assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, directory_name, unreadable_name):
+def assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, directory_name, unreadable_name, has_reserve):
     with create_cluster_on_ext4({0: 64}) as cluster:
         cluster.start(nodes=3, groups=1)
         cluster.put_object("key", b"value")
         cluster.wait_until_clean()
         directory = get_data_directory(cluster, 0)
+        wait_until(lambda: (directory / "reserve").exists() and (directory / "reserve").stat().st_size, "the reserve")
         with keep_file_systems_full([directory]):
             apply_faults(cluster, "kill", 0)
             cluster.wait_for_node(0, up=False)
-            (directory / "reserve").unlink(missing_ok=True)
+            if not has_reserve:
+                (directory / "reserve").unlink()
             fill_file_system(directory)
             preload_failing_read(monkeypatch, tmp_path, directory_name, file_name=unreadable_name).touch()
             result = run_kaskade("cluster", "fault", cluster.directory, "restart", "node:0", check=False)
@@ -134,9 +136,11 @@ def assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, directory_na
 
 
 def test_full_node_starts_with_an_unreadable_sync_mark(monkeypatch, tmp_path):
-    assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, "data", "sync-mark")
+    assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, "data", "sync-mark", has_reserve=False)
 
 
-@mark_known_issue("a start that skips unreadable batches needs free blocks")
-def test_full_node_starts_with_an_unreadable_segment(monkeypatch, tmp_path):
-    assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, "segments", FIRST_SEGMENT)
+@pytest.mark.parametrize(
+    "has_reserve", [True, pytest.param(False, marks=mark_known_issue("a salvage needs the reserve file"))]
+)
+def test_full_node_starts_with_an_unreadable_segment(monkeypatch, tmp_path, has_reserve):
+    assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, "segments", FIRST_SEGMENT, has_reserve)

@@ -5,7 +5,8 @@ import time
 
 import pytest
 
-from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
+from cluster.bulk_client import BulkClient, make_keys
+from cluster.full_stores import put_past_full_voter
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
@@ -17,7 +18,7 @@ FULL_NODE = 2  # Nodes 0 and 3 share a rack, and nodes 1 and 2 each have their o
 
 @pytest.mark.parametrize("deletes_key", [True, False])
 def test_declare_lost_keeps_the_puts_that_a_full_voter_skipped(start_cluster, deletes_key):
-    cluster = start_cluster(nodes=4, groups=1, eviction_delay_ms=1000)
+    cluster = start_cluster(nodes=4, groups=1, eviction_delay_ms=8000)
     apply_faults(cluster, "stop", FULL_NODE)
     cluster.start(capacity_bytes=10_000_000)  # Applies to each node that starts from now on.
     cluster.wait_until_clean()
@@ -26,8 +27,7 @@ def test_declare_lost_keeps_the_puts_that_a_full_voter_skipped(start_cluster, de
     keys = make_keys(8000, 200)
     with BulkClient(cluster) as client:
         assert client.put_object(b"deleted", b"value") == OK
-        results = run_requests(lambda key: client.put_object(key, PAYLOAD), keys)
-        assert set(results) == {OK}, count_codes(results)
+        put_past_full_voter(cluster, FULL_NODE, keys, lambda key: client.put_object(key, PAYLOAD))
         time.sleep(1)  # The survivor then has every put.
         apply_faults(cluster, "stop", survivor)
         wait_until(lambda: stand_in in cluster.run_json("locate", "key")["voters"], "the stand-in votes")

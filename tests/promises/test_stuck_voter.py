@@ -3,6 +3,7 @@
 import time
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
+from cluster.full_stores import PAYLOAD, put_past_full_voter
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory
@@ -26,8 +27,8 @@ def test_stuck_voter_causes_few_epochs():
         cluster.wait_until_clean()
         directory = get_data_directory(cluster, FULL_NODE)
         wait_until(lambda: fill_file_system(directory) and cluster.get_node_status(FULL_NODE)["full"], "a full disk")
-        put_objects(cluster, keys[3000:])
         with BulkClient(cluster) as client:
+            put_past_full_voter(cluster, FULL_NODE, keys[3000:], lambda key: client.put_object(key, PAYLOAD))
             assert set(run_requests(client.delete_object, keys[::3])) == {OK}
         first_count = cluster.read_log("monitor-0").count(" by monitor ")
         for _ in range(OBSERVATION_S):

@@ -5,7 +5,7 @@ import os
 import signal
 import time
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4, get_data_directory, keep_file_systems_full
 from s3.endpoint import MIB, generate_bytes, get_outcome, list_part_data, run_gateway, start_upload
 
@@ -13,7 +13,6 @@ NODES = range(3)
 TIMEOUT_S = 10
 
 
-@mark_known_issue("a store that takes only deletes refuses the records that must change first", is_certain=False)
 def test_parts_are_deleted_on_filled_file_systems():
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(create_cluster_on_ext4(dict.fromkeys(NODES, 160)))

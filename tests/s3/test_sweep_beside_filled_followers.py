@@ -6,14 +6,13 @@ import signal
 import time
 
 from cluster.bulk_client import BulkClient
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4, get_data_directory, keep_file_systems_full
 from s3.endpoint import run_gateway
 
 NODES = range(3)
 
 
-@mark_known_issue("the puts of the sweeper use the space that full followers keep for deletes", is_certain=False)
 def test_deletes_succeed():
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(create_cluster_on_ext4(dict.fromkeys(NODES, 160)))

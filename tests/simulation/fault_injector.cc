@@ -100,16 +100,17 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
     case FaultKind::kSlowDisk:
       return node.SlowDiskUntil(end_time);
     case FaultKind::kFullDisk: {
-      const SpaceState state = random_.DrawOneOf({SpaceState::kFull, SpaceState::kExhausted});
+      const SpaceState state = random_.DrawOneOf({SpaceState::kNormal, SpaceState::kFull, SpaceState::kExhausted});
+      if (state == SpaceState::kNormal) return LimitDisksUntil(node, end_time);
       node.SetSpaceState(state);
       if (state == SpaceState::kExhausted) {
-        const WriteLimit limit =
-            random_.DrawOneOf({WriteLimit::kNone, WriteLimit::kUrgentPuts, WriteLimit::kDeletes, WriteLimit::kPaused});
-        node.SetWriteLimit(limit, random_.DrawIndex(16));
+        const SpaceUse use =
+            random_.DrawOneOf({SpaceUse::kPayload, SpaceUse::kRecord, SpaceUse::kUrgent, SpaceUse::kDelete});
+        node.DenyCredit(use, random_.DrawIndex(16));
       }
       return environment_.ScheduleAt(end_time, [&node] {
         node.SetSpaceState(SpaceState::kNormal);
-        node.SetWriteLimit(WriteLimit::kNone, 0);
+        node.DenyCredit(std::nullopt, 0);
       });
     }
     case FaultKind::kBacklog:
@@ -275,6 +276,17 @@ void FaultInjector::DeclareLostPeriodically(std::vector<Member> lost) {
     editor_.DeclareLost(lost);
     DeclareLostPeriodically(lost);
   });
+}
+
+// The workload fills these disks, and its deletes and overwrites free them.
+void FaultInjector::LimitDisksUntil(NodeProcess& node, TimePoint end_time) {
+  const uint64_t reserve_bytes = random_.DrawOneOf({2048, 16384});
+  const bool limits_all_nodes = random_.DrawFlag(0.5);
+  for (NodeProcess& other : cluster_.nodes) {
+    if (&other != &node && !limits_all_nodes) continue;
+    other.LimitFreeBytes(random_.DrawIndex(2 * reserve_bytes), reserve_bytes);
+    environment_.ScheduleAt(end_time, [&other] { other.LimitFreeBytes(std::nullopt, 0); });
+  }
 }
 
 void FaultInjector::KillUntil(Process& process, bool is_power_loss, TimePoint end_time) {

@@ -42,6 +42,7 @@ class FaultInjector {
   void DeclareLostPeriodically(std::vector<Member> lost);
 
   void KillUntil(Process& process, bool is_power_loss, TimePoint end_time);
+  void LimitDisksUntil(NodeProcess& node, TimePoint end_time);
   Process& DrawProcess(Role role);
   // Returns a time of up to `step_count` exchanges with a sync each.
   Duration DrawProtocolDelay(int step_count);

@@ -43,7 +43,6 @@ class ObservedStore final : public MemoryStore {
   }
 
  private:
-  // Rule Q keeps no truncated entry on a disk that is short of space.
   std::vector<ObjectRecord> ListIntactPuts(GroupId group) const {
     std::vector<ObjectRecord> puts;
     const MemoryGroup* stored = GetImage().FindGroup(group);
@@ -56,7 +55,6 @@ class ObservedStore final : public MemoryStore {
     for (const auto& [key, object] : stored->objects) {
       if (!object.stored.missing) add_put(object.stored.record, !object.payload.is_corrupt);
     }
-    if (NeedsTombstonePurge() || GetWriteLimit() != WriteLimit::kNone) return puts;
     for (const LogEntry& entry : stored->tail) {
       add_put(entry.record, !entry.LacksPayload());
       for (const ObjectRecord& record : entry.GetSideRecords()) add_put(record, true);
@@ -136,8 +134,12 @@ void NodeProcess::SetSpaceState(SpaceState state) {
   Run([this, state] { store_->SetSpaceState(state); });
 }
 
-void NodeProcess::SetWriteLimit(WriteLimit limit, uint64_t mutation_count) {
-  Run([this, limit, mutation_count] { store_->SetWriteLimit(limit, mutation_count); });
+void NodeProcess::DenyCredit(std::optional<SpaceUse> use, uint64_t mutation_count) {
+  Run([this, use, mutation_count] { store_->DenyCredit(use, mutation_count); });
+}
+
+void NodeProcess::LimitFreeBytes(std::optional<uint64_t> free_bytes, uint64_t reserve_bytes) {
+  Run([this, free_bytes, reserve_bytes] { store_->LimitFreeBytes(free_bytes, reserve_bytes); });
 }
 
 void NodeProcess::SetBacklogged(bool is_backlogged) {

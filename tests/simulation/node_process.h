@@ -65,8 +65,10 @@ class NodeProcess final : public Process {
   void RequestStop();
   void SlowDiskUntil(TimePoint time) { slow_until_ = time; }
   void SetSpaceState(SpaceState state);
-  // Until the process ends. See MemoryStore::SetWriteLimit.
-  void SetWriteLimit(WriteLimit limit, uint64_t mutation_count);
+  // Until the process ends. See MemoryStore::DenyCredit.
+  void DenyCredit(std::optional<SpaceUse> use, uint64_t mutation_count);
+  // Likewise.
+  void LimitFreeBytes(std::optional<uint64_t> free_bytes, uint64_t reserve_bytes);
   void SetBacklogged(bool is_backlogged);
 
  private:

@@ -48,7 +48,12 @@ size_t CountFullGroups(const ClusterView& view) {
   };
   return std::ranges::count_if(map.groups, [&](const GroupRow& row) {
     const auto has_space = [&](Member voter) { return map.IsLive(voter) && !is_full(voter); };
-    return is_full(row.primary) ||
+    // Rule K: its credit for records is about to end, and no other node will replace it.
+    const auto stops_puts = [&](Member voter) {
+      return is_full(voter) && view.reports.FindStatus(voter.node)->space == SpaceState::kExhausted &&
+             Contains(row.targets, voter.node);
+    };
+    return is_full(row.primary) || std::ranges::any_of(row.voters, stops_puts) ||
            (std::ranges::any_of(row.voters, is_full) && std::ranges::count_if(row.voters, has_space) < 2);
   });
 }

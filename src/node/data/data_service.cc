@@ -139,6 +139,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
             [&](DamageReport& report) { payload_server_.HandleDamageReport(report); },
             [&](FenceRequest& request) { HandleFenceRequest(sender, request.inspection); },
             [&](QuarantineRequest& request) { quarantine_server_.HandleRequest(sender, std::move(request)); },
+            [&](CreditNotice& notice) {
+              CreditNotice& known = context_.peer_credits[static_cast<NodeId>(sender.id)].notice;
+              if (notice.incarnation >= known.incarnation) known = notice;
+            },
             [&](PayloadReply& reply) {
               if (!payload_server_.HandleRelayedReply(reply)) blob_fetcher_.HandleReply(std::move(reply));
             },
@@ -177,6 +181,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
   TimePoint Poll() override {
     if (context_.clock.now >= next_sweep_time_) Sweep();
     if (!background_messages_.empty()) RunBackgroundStep();
+    credit_grantor_.Poll();
     TimePoint deadline;
     do {
       for (Message& message : std::exchange(loopback_, {})) {
@@ -436,6 +441,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     }
     if (context_.clock.now >= early_message_deadline_) early_messages_.clear();
     recovery_pacer_.UpdateClientTraffic();
+    if (context_.map.HasVersion(ClusterVersion::kUpgradedServers)) credit_grantor_.SetPeers(peers_.ListPeers());
     // A failover must not wait for a connection between two replicas that have never talked.
     if (std::exchange(lost_connections_, false)) ConnectToPeers();
   }
@@ -553,6 +559,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
   PayloadVerifier verifier_{context_, groups_, recovery_pacer_};
   PayloadServer payload_server_{context_, groups_, recovery_pacer_};
   QuarantineServer quarantine_server_{context_, groups_};
+  CreditGrantor credit_grantor_{context_.store, context_.network, context_.incarnation};
   std::vector<StoredGroup> unmapped_groups_;
   PeerIndex peers_{context_.self.node};
   std::vector<Message> loopback_;

@@ -38,15 +38,9 @@ TEST_P(FullDiskTest, AdmitsOnlyConditionalPutsWithTheReclaimEntry) {
             GetParam() == SpaceState::kFull ? ReplyCode::kOk : ReplyCode::kNoSpace);
 }
 
-TEST_P(FullDiskTest, BoundsGrowthButNotReplacements) {
+TEST_P(FullDiskTest, AdmitsThemOnlyWhileRecordsHaveCredit) {
   const Condition absent{Condition::Kind::kAbsent};
-  size_t admitted_count = 0;
-  for (int index = 0; index < 50; ++index) {
-    const WriteReply reply = cluster_.Write(0, MakeRecord(std::to_string(index), 1000, absent));
-    admitted_count += static_cast<size_t>(reply.header.code == ReplyCode::kOk);
-  }
-  EXPECT_EQ(admitted_count, GetParam() == SpaceState::kFull ? 32 : 4);
-  EXPECT_EQ(cluster_.Write(0, MakeRecord("record", 1100, RequireCurrentVersion())).header.code, ReplyCode::kNoSpace);
+  EXPECT_EQ(cluster_.Write(0, MakeRecord("new", 1000, absent)).header.code, ReplyCode::kOk);
   EXPECT_EQ(cluster_.Write(0, MakeRecord("record", 1100, absent)).result, StatusCode::kConditionFailed);
   for (int index = 0; index < 500; ++index) {
     const WriteReply reply = cluster_.Write(0, MakeRecord("record", 100, RequireCurrentVersion()));
@@ -54,6 +48,9 @@ TEST_P(FullDiskTest, BoundsGrowthButNotReplacements) {
     ASSERT_EQ(reply.result, StatusCode::kOk);
     version_ = reply.position;
   }
+  for (NodeId node = 0; node < 3; ++node) cluster_.GetStore(node).DenyCredit(SpaceUse::kRecord);
+  EXPECT_EQ(cluster_.Write(0, MakeRecord("other", 1000, absent)).header.code, ReplyCode::kNoSpace);
+  EXPECT_EQ(cluster_.Write(0, cluster_.MakeDelete("record")).header.code, ReplyCode::kOk);
 }
 
 INSTANTIATE_TEST_SUITE_P(States, FullDiskTest, testing::Values(SpaceState::kFull, SpaceState::kExhausted));

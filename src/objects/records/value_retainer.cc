@@ -79,7 +79,7 @@ bool ValueRetainer::PollCopy(const ObjectRecord& record) {
   const ObjectRecord& value = task.values.front();
   const TimePoint retry_time = replica_.now() + replica_.options().resend_interval;
   if (!task.copier) {
-    if (context.store.GetSpaceState() == SpaceState::kExhausted) {
+    if (!context.store.HasCredit(SpaceUse::kPayload)) {
       wait_reason_ = "waiting for disk space to retain the value before a lost write";
       return KASKADE_PLANTED_BUG("retain_nothing_on_exhausted_disk");
     }

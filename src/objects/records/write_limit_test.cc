@@ -11,16 +11,16 @@ namespace {
 
 class WriteLimitTest : public testing::Test {
  protected:
-  void SetWriteLimit(NodeId node, WriteLimit limit) {
-    cluster_.GetStore(node).SetSpaceState(limit == WriteLimit::kNone ? SpaceState::kNormal : SpaceState::kExhausted);
-    cluster_.GetStore(node).SetWriteLimit(limit);
+  void DenyCredit(NodeId node, std::optional<SpaceUse> use) {
+    cluster_.GetStore(node).SetSpaceState(!use ? SpaceState::kNormal : SpaceState::kExhausted);
+    cluster_.GetStore(node).DenyCredit(use);
   }
 
   ReplyCode Put(const std::string& key) { return cluster_.Write(0, cluster_.MakePut(key, "value")).header.code; }
   ReplyCode Delete(const std::string& key) { return cluster_.Write(0, cluster_.MakeDelete(key)).header.code; }
 
   void AppointFullVoterThatIsBehind() {
-    SetWriteLimit(2, WriteLimit::kDeletes);
+    DenyCredit(2, SpaceUse::kUrgent);
     for (int count = 0; count < 40; ++count) {
       ASSERT_EQ(cluster_.Write(0, cluster_.MakePut("key", std::string(100'000, 'x'))).header.code, ReplyCode::kOk);
     }
@@ -41,7 +41,7 @@ class WriteLimitTest : public testing::Test {
 TEST_F(WriteLimitTest, FollowerPassesPutsToReachDeletesAndGetsThemLater) {
   ASSERT_EQ(Put("old"), ReplyCode::kOk);
   cluster_.RunFor(1s);
-  SetWriteLimit(2, WriteLimit::kDeletes);
+  DenyCredit(2, SpaceUse::kUrgent);
   ASSERT_EQ(Put("new"), ReplyCode::kOk);
   cluster_.RunFor(5s);
   EXPECT_THAT(ListKeys(2), testing::ElementsAre("old"));
@@ -50,7 +50,7 @@ TEST_F(WriteLimitTest, FollowerPassesPutsToReachDeletesAndGetsThemLater) {
   EXPECT_THAT(ListKeys(2), testing::IsEmpty());
   EXPECT_NE(cluster_.GetState(), GroupState::kClean);
 
-  SetWriteLimit(2, WriteLimit::kNone);
+  DenyCredit(2, std::nullopt);
   cluster_.RunFor(10s);
   EXPECT_THAT(ListKeys(2), testing::ElementsAre("new"));
   EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
@@ -63,10 +63,10 @@ TEST_F(WriteLimitTest, FollowerPurgesTombstonesWhileItSkipsPuts) {
     ASSERT_EQ(Put(key), ReplyCode::kOk);
     cluster_.RunFor(2s);
   }
-  cluster_.GetStore(2).SetWriteLimit(WriteLimit::kDeletes);
+  cluster_.GetStore(2).DenyCredit(SpaceUse::kUrgent);
   ASSERT_EQ(Put("skipped"), ReplyCode::kOk);
   cluster_.RunFor(5s);
-  SetWriteLimit(2, WriteLimit::kDeletes);
+  DenyCredit(2, SpaceUse::kUrgent);
   ASSERT_TRUE(cluster_.GetStore(2).Lookup(0, "deleted"));
   ASSERT_EQ(Put("later"), ReplyCode::kOk);
   cluster_.RunFor(5s);
@@ -75,7 +75,7 @@ TEST_F(WriteLimitTest, FollowerPurgesTombstonesWhileItSkipsPuts) {
 }
 
 TEST_F(WriteLimitTest, CopyRanksByTheProgressOfItsSecondPass) {
-  SetWriteLimit(2, WriteLimit::kDeletes);
+  DenyCredit(2, SpaceUse::kUrgent);
   for (int index = 0; index < 600; ++index) ASSERT_EQ(Put(std::to_string(index)), ReplyCode::kOk);
   cluster_.RunFor(5s);
   // The second pass gets its first page, but not its last.
@@ -87,7 +87,7 @@ TEST_F(WriteLimitTest, CopyRanksByTheProgressOfItsSecondPass) {
     has_second_pass |= !page->is_last;
     return has_second_pass && page->is_last;
   });
-  SetWriteLimit(2, WriteLimit::kNone);
+  DenyCredit(2, std::nullopt);
   cluster_.RunFor(5s);
   const InspectReply reply = cluster_.Inspect(2, {.groups = {0}});
   ASSERT_THAT(reply.groups.at(0).description, testing::HasSubstr("catching up"));
@@ -96,7 +96,7 @@ TEST_F(WriteLimitTest, CopyRanksByTheProgressOfItsSecondPass) {
 
 TEST_F(WriteLimitTest, FullVoterCatchesUpWhenItsGroupNeedsIt) {
   ASSERT_EQ(Put("old"), ReplyCode::kOk);
-  SetWriteLimit(2, WriteLimit::kUrgentPuts);
+  DenyCredit(2, SpaceUse::kRecord);
   ASSERT_EQ(Put("new"), ReplyCode::kOk);
   cluster_.RunFor(5s);
   cluster_.Crash(1);
@@ -105,14 +105,14 @@ TEST_F(WriteLimitTest, FullVoterCatchesUpWhenItsGroupNeedsIt) {
 }
 
 TEST_F(WriteLimitTest, StuckVoterAsksForNoChangeOfItsRowAndReturnsWhenItHasSpace) {
-  SetWriteLimit(2, WriteLimit::kDeletes);
+  DenyCredit(2, SpaceUse::kUrgent);
   for (const char* key : {"deleted", "kept"}) ASSERT_EQ(Put(key), ReplyCode::kOk);
   ASSERT_EQ(Delete("deleted"), ReplyCode::kOk);
   const RowVersion version = cluster_.row().version;
   cluster_.RunFor(45s);
   EXPECT_EQ(cluster_.row().version, version);
 
-  SetWriteLimit(2, WriteLimit::kNone);
+  DenyCredit(2, std::nullopt);
   cluster_.RunFor(20s);
   EXPECT_THAT(ListKeys(2), testing::ElementsAre("kept"));
   EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
@@ -133,21 +133,21 @@ TEST_F(WriteLimitTest, PrimaryThatCannotCatchUpAsksForAnother) {
 TEST_F(WriteLimitTest, PausedFollowerStoresNothing) {
   ASSERT_EQ(Put("old"), ReplyCode::kOk);
   cluster_.RunFor(5s);
-  cluster_.GetStore(2).SetWriteLimit(WriteLimit::kPaused);
+  cluster_.GetStore(2).DenyCredit(SpaceUse::kDelete);
   const Sequence sequence = cluster_.GetStore(2).GetImage().sequence;
   ASSERT_EQ(Delete("old"), ReplyCode::kOk);
   ASSERT_EQ(Put("new"), ReplyCode::kOk);
   cluster_.RunFor(5s);
   EXPECT_EQ(cluster_.GetStore(2).GetImage().sequence, sequence);
 
-  SetWriteLimit(2, WriteLimit::kNone);
+  DenyCredit(2, std::nullopt);
   cluster_.RunFor(5s);
   EXPECT_THAT(ListKeys(2), testing::ElementsAre("new"));
 }
 
 TEST_F(WriteLimitTest, PutThatNoFollowerHasSpaceForDoesNotBlockDeletes) {
   ASSERT_EQ(Put("old"), ReplyCode::kOk);
-  for (const NodeId node : {1, 2}) SetWriteLimit(node, WriteLimit::kUrgentPuts);
+  for (const NodeId node : {1, 2}) DenyCredit(node, SpaceUse::kRecord);
   cluster_.SendRequest(0, cluster_.MakePut("new", "value"));
   cluster_.RunFor(3s);
   EXPECT_EQ(Put("refused"), ReplyCode::kNoSpace);
@@ -159,7 +159,7 @@ TEST_F(WriteLimitTest, PutThatNoFollowerHasSpaceForDoesNotBlockDeletes) {
 TEST_F(WriteLimitTest, ListingWaitsOnlyForUncommittedWritesOfItsPrefix) {
   ASSERT_EQ(Put("kept/1"), ReplyCode::kOk);
   ASSERT_EQ(Put("old/1"), ReplyCode::kOk);
-  for (const NodeId node : {1, 2}) SetWriteLimit(node, WriteLimit::kPaused);
+  for (const NodeId node : {1, 2}) DenyCredit(node, SpaceUse::kDelete);
   cluster_.SendRequest(0, cluster_.MakeDelete("old/1"));
   cluster_.RunFor(2s);
   const auto list_keys = [&](const std::string& prefix) {
@@ -172,9 +172,9 @@ TEST_F(WriteLimitTest, ListingWaitsOnlyForUncommittedWritesOfItsPrefix) {
 
 TEST_F(WriteLimitTest, PrimaryAdmitsOnlyWhatFreesSpace) {
   ASSERT_EQ(Put("old"), ReplyCode::kOk);
-  SetWriteLimit(0, WriteLimit::kPaused);
+  DenyCredit(0, SpaceUse::kDelete);
   EXPECT_EQ(Delete("old"), ReplyCode::kOverloaded);
-  SetWriteLimit(0, WriteLimit::kDeletes);
+  DenyCredit(0, SpaceUse::kUrgent);
   EXPECT_EQ(Delete("absent"), ReplyCode::kOverloaded);
   EXPECT_EQ(Delete("old"), ReplyCode::kOk);
 }

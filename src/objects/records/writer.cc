@@ -24,20 +24,9 @@ CopyQuery MakeCopyQuery(const WriteRequest& request, LogPosition position) {
 // A holder confirms a blob in one round trip, so the other voters are asked after this fraction of `suspicion_delay`.
 constexpr int kFirstBlobRoundDivisor = 4;
 
-// What puts with kReclaimMetadataName may add to one group's records while its disks are full, and exhausted.
-constexpr uint64_t kMaxFullGrowthBytes = 32 * 1024;
-constexpr uint64_t kMaxExhaustedGrowthBytes = 4 * 1024;
-
-const std::string& GetReclaimEntry() {
+bool HasReclaimEntry(std::string_view metadata) {
   static const std::string kEntry = Encode(std::string(kReclaimMetadataName)) + Encode(std::string());
-  return kEntry;
-}
-
-bool HasReclaimEntry(std::string_view metadata) { return metadata.find(GetReclaimEntry()) != std::string_view::npos; }
-
-// Returns the bytes that a put's growth is measured in: all but those of the entry kReclaimMetadataName.
-uint64_t CountRecordBytes(std::string_view key, std::string_view metadata, uint64_t payload_size) {
-  return key.size() + metadata.size() + payload_size - (HasReclaimEntry(metadata) ? GetReclaimEntry().size() : 0);
+  return metadata.find(kEntry) != std::string_view::npos;
 }
 
 }  // namespace
@@ -91,7 +80,7 @@ void Writer::HandleBlobExpiry(const BlobExpiry& expiry) {
 }
 
 TimePoint Writer::Poll() {
-  SetCountedBytes(replica_.log.uncommitted_bytes());
+  credit_account_.UpdateDebts();
   TimePoint deadline = kNever;
   for (auto write = blob_writes_.begin(); write != blob_writes_.end();) {
     if (PollBlobWrite(write->second)) {
@@ -158,70 +147,28 @@ ReplyCode Writer::CheckAdmission(const WriteRequest& request) {
       blob_writes_.size() >= options.max_waiting_requests) {
     return ReplyCode::kOverloaded;
   }
-  const WriteLimit limit = store.GetWriteLimit();
-  if (request.kind != EntryKind::kPut || request.abandon) {
-    // A refusal frees nothing until its result expires.
-    const bool must_wait = limit == WriteLimit::kPaused ||
-                           (limit == WriteLimit::kDeletes && evaluator_.EvaluateConditions(request) != StatusCode::kOk);
-    return must_wait ? ReplyCode::kOverloaded : ReplyCode::kOk;
-  }
-  if (!request.payload) {
-    // A blob has its space already, unlike its record.
-    if (limit == WriteLimit::kNone) return ReplyCode::kOk;
-    return store.GetSpaceState() == SpaceState::kNormal ? ReplyCode::kOverloaded : ReplyCode::kNoSpace;
-  }
-  if (HasSpace(SpaceState::kNormal)) {
-    reserve_growth_bytes_ = 0;
-    if (!store.GetUncommittedLimits().AdmitsPut(request.digest.size, log.uncommitted_bytes(),
-                                                replica_.context.uncommitted_bytes)) {
-      return ReplyCode::kOverloaded;
-    }
-  } else if (!AdmitToReserve(request)) {
+  const bool has_payload = request.payload && !request.abandon;
+  const ReplyCode code = credit_account_.CheckCredit(ClassifySpaceUse(request), ComputeSpaceCost(request));
+  if (code == ReplyCode::kNoSpace) {
     KASKADE_COVER("writer: no space");
-    return ReplyCode::kNoSpace;
+    return request.kind == EntryKind::kPut && !request.abandon ? code : ReplyCode::kOverloaded;
   }
-  return IsStoreBusy() ? ReplyCode::kOverloaded : ReplyCode::kOk;
+  return has_payload && IsDiskBehind(store) ? ReplyCode::kOverloaded : code;
 }
 
-bool Writer::IsStoreBusy() const {
-  const Store& store = replica_.context.store;
-  return store.IsBacklogged() || store.GetWriteLimit() == WriteLimit::kPaused;
-}
-
-bool Writer::HasSpace(SpaceState worst_state) const {
-  const auto has_space = [&](const Progress& progress) {
-    return replicator_.IsLiveVoter(progress) && progress.space <= worst_state;
-  };
-  return replica_.context.store.GetSpaceState() <= worst_state && std::ranges::any_of(replicator_.members(), has_space);
-}
-
-bool Writer::AdmitToReserve(const WriteRequest& request) {
+SpaceUse Writer::ClassifySpaceUse(const WriteRequest& request) const {
+  if (request.abandon) return SpaceUse::kUrgent;
+  if (request.kind != EntryKind::kPut) {
+    // A refusal frees nothing until its result expires.
+    const bool may_be_refusal = replica_.context.store.HasCredit(SpaceUse::kUrgent);
+    return may_be_refusal || evaluator_.EvaluateConditions(request) == StatusCode::kOk ? SpaceUse::kDelete
+                                                                                       : SpaceUse::kUrgent;
+  }
+  if (!request.payload) return SpaceUse::kNewRecord;  // A blob has its space already.
   const bool is_conditional =
       request.condition.kind != Condition::Kind::kNone || (request.batch && !request.batch->conditions.empty());
-  if (!is_conditional || !HasReclaimEntry(request.metadata)) return false;
-  // The other voters' disks are probably as full, and a put that they refuse would block the deletes behind it.
-  if (replica_.context.store.GetWriteLimit() == WriteLimit::kDeletes) return false;
-  if (evaluator_.EvaluateConditions(request) != StatusCode::kOk)
-    return true;  // The refusal is no larger than a delete.
-  uint64_t replaced_bytes = 0;
-  uint64_t bytes = 0;
-  const auto count_record = [&](EntryKind kind, std::string_view key, std::string_view metadata, uint64_t size) {
-    const std::optional<ObjectRecord> replaced = evaluator_.FindObject(key);
-    if (replaced) replaced_bytes += CountRecordBytes(key, replaced->metadata, replaced->size);
-    if (kind == EntryKind::kPut) bytes += CountRecordBytes(key, metadata, size);
-  };
-  count_record(request.kind, request.key, request.metadata, request.digest.size);
-  if (request.batch) {
-    for (const SideWrite& write : request.batch->side_writes) count_record(write.kind, write.key, write.metadata, 0);
-  }
-  const bool is_exhausted = !HasSpace(SpaceState::kFull);
-  if (is_exhausted && request.digest.size != 0) return false;
-  // The caller refuses a request for a backlogged store, which must not use the allowance.
-  if (bytes <= replaced_bytes || IsStoreBusy()) return true;
-  const uint64_t growth_bytes = reserve_growth_bytes_ + bytes - replaced_bytes;
-  if (growth_bytes > (is_exhausted ? kMaxExhaustedGrowthBytes : kMaxFullGrowthBytes)) return false;
-  reserve_growth_bytes_ = growth_bytes;
-  return true;
+  if (!is_conditional || !HasReclaimEntry(request.metadata)) return SpaceUse::kNewPayload;
+  return request.digest.size != 0 ? SpaceUse::kPayload : SpaceUse::kRecord;
 }
 
 bool Writer::IsBlobReleased(RequestId blob) const {
@@ -231,6 +178,7 @@ bool Writer::IsBlobReleased(RequestId blob) const {
 
 void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders) {
   ++replica_.context.counters.writes;
+  credit_account_.Charge(ComputeSpaceCost(request));
   const bool lacks_blob = request.kind == EntryKind::kPut && !request.payload && blob_holders.empty();
   const StatusCode result = request.abandon ? StatusCode::kUnavailable
                             : lacks_blob    ? StatusCode::kCancelled
@@ -248,10 +196,6 @@ void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Co
   AppendRequest(std::move(entry));
   if (DeferAbandonment(client, request, result, position.index)) return;
   acknowledger_.AddWrite(client, request.header, position, result, std::move(check));
-}
-
-void Writer::SetCountedBytes(size_t bytes) {
-  replica_.context.uncommitted_bytes += bytes - std::exchange(counted_bytes_, bytes);
 }
 
 bool Writer::AreAllMembersFollowing() const {
@@ -276,7 +220,6 @@ void Writer::AppendRequest(LogEntry entry) {
   const StatusCode result = entry.result;
   const LogPosition position = replicator_.Append(std::move(entry));
   replica_.log.results().Register(request, position.index, result);
-  SetCountedBytes(replica_.log.uncommitted_bytes());
 }
 
 void Writer::Refuse(PeerId client, const RequestHeader& header, ReplyCode code) const {

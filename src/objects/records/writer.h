@@ -5,6 +5,7 @@
 
 #include "objects/records/write_evaluator.h"
 #include "replication/log/acknowledger.h"
+#include "replication/log/credit_account.h"
 #include "replication/log/replicator.h"
 #include "replication/replica.h"
 
@@ -16,7 +17,6 @@ class Writer {
   Writer(Replica& replica, Replicator& replicator);
   Writer(const Writer&) = delete;
   Writer& operator=(const Writer&) = delete;
-  ~Writer() { SetCountedBytes(0); }
 
   // Requires: `request` is well formed and its payload is verified.
   void HandleWrite(PeerId client, WriteRequest&& request);
@@ -45,15 +45,9 @@ class Writer {
   // Returns whether `request` is in the log or may have been, in which case it has been dealt with.
   bool HandleDuplicate(PeerId client, const WriteRequest& request);
   ReplyCode CheckAdmission(const WriteRequest& request);
-  bool IsStoreBusy() const;
-  // Whether the disks of this node and of another live voter are in `worst_state` or a better one.
-  bool HasSpace(SpaceState worst_state) const;
-  // Returns whether full disks take `request`, an inline put, and counts its growth if so.
-  bool AdmitToReserve(const WriteRequest& request);
+  SpaceUse ClassifySpaceUse(const WriteRequest& request) const;
   bool IsBlobReleased(RequestId blob) const;
   void AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders = {});
-  // Updates this group's part of NodeContext::uncommitted_bytes.
-  void SetCountedBytes(size_t bytes);
   bool AreAllMembersFollowing() const;
   // Has the client repeat an abandoned inline put until every member holds its refusal at `index`. Returns whether so.
   bool DeferAbandonment(PeerId client, const WriteRequest& request, StatusCode result, LogIndex index) const;
@@ -70,8 +64,7 @@ class Writer {
   WriteEvaluator evaluator_{replica_};
   Acknowledger acknowledger_{replica_, replicator_};
   std::map<RequestId, BlobWrite> blob_writes_;
-  size_t counted_bytes_ = 0;
-  uint64_t reserve_growth_bytes_ = 0;  // Since the disks last had space.
+  CreditAccount credit_account_{replica_, replicator_};
 };
 
 }  // namespace kaskade

@@ -172,7 +172,8 @@ ReplyCode StageServer::CheckChunk(const StageRequest& request) const {
   const Store& store = context_.store;
   const GroupId group = request.header.group;
   if (uploads_.IsDiscarded(group, request.blob)) return ReplyCode::kInvalid;
-  if (store.GetSpaceState() != SpaceState::kNormal && !IsSizeQuery(request)) return ReplyCode::kNoSpace;
+  if (!store.HasCredit(SpaceUse::kNewPayload) && !IsSizeQuery(request))
+    return store.GetSpaceState() == SpaceState::kNormal ? ReplyCode::kOverloaded : ReplyCode::kNoSpace;
   if (request.offset != 0 && request.offset > store.GetStagedSize(group, request.blob))
     return ReplyCode::kPayloadMissing;
   if (request.digest && store.ListUnusedBlobs(group).size() >= kMaxUnusedBlobCount) return ReplyCode::kOverloaded;

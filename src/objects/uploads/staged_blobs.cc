@@ -36,38 +36,43 @@ void StagedBlobs::HandleRequest(const BlobRequest& request) {
 
 // Chunks may arrive after the entries that use and replace their blob. No later entry would release it.
 void StagedBlobs::ExpireReplaced() {
-  if (expiry_times_.empty() || !replica_.HasHistory()) return;
+  if (expiries_.empty() || !replica_.HasHistory()) return;
   const TimePoint repeat_time = replica_.now() + replica_.options().blob_expiry / kExpiryRepeatDivisor;
   const TimePoint early_repeat_time = replica_.now() + replica_.options().blob_expiry / kReplacedRepeatDivisor;
   for (const RequestResult& result : replica_.log.results().results()) {
-    const auto blob = expiry_times_.find(result.request);
-    if (blob == expiry_times_.end() || blob->second <= early_repeat_time || result.result != StatusCode::kOk) continue;
+    const auto blob = expiries_.find(result.request);
+    if (blob == expiries_.end() || blob->second.time <= early_repeat_time || result.result != StatusCode::kOk) continue;
     const auto records = replica_.context.store.ScanByIndex(replica_.group, result.position.index - 1, 1);
     if (std::ranges::count(records, std::optional(result.request), &ObjectRecord::blob) != 0) continue;
     // Up to `repeat_time`, the release may already have been requested.
-    blob->second = blob->second <= repeat_time ? early_repeat_time : replica_.now();
+    blob->second.time = blob->second.time <= repeat_time ? early_repeat_time : replica_.now();
   }
 }
 
 void StagedBlobs::ExpireUnused(bool is_serving) {
   const GroupOptions& options = replica_.options();
   if (is_serving) ExpireReplaced();
-  std::map<RequestId, TimePoint> expiry_times;
+  // The requests to an earlier primary may have been lost.
+  if (is_serving && std::exchange(request_term_, replica_.row().term) != replica_.row().term) {
+    for (auto& [blob, expiry] : expiries_) expiry.time = expiry.was_requested ? replica_.now() : expiry.time;
+  }
+  std::map<RequestId, Expiry> expiries;
   for (const RequestId blob : replica_.context.store.ListUnusedBlobs(replica_.group)) {
-    const auto known = expiry_times_.find(blob);
-    TimePoint expiry_time = known != expiry_times_.end() ? known->second : replica_.now() + options.blob_expiry;
+    const auto known = expiries_.find(blob);
+    Expiry expiry = known != expiries_.end() ? known->second : Expiry{replica_.now() + options.blob_expiry};
     // A past member receives no entries; its blobs go with the group.
     const bool is_member = replica_.IsVoterOrTarget() || KASKADE_PLANTED_BUG("past_member_expires_blobs");
-    if (replica_.now() >= expiry_time && is_member && is_serving) {
+    if (replica_.now() >= expiry.time && is_member && is_serving) {
       const Member primary = replica_.row().primary;
-      replica_.Send(primary, BlobExpiry{replica_.MakeHeader(replica_.GetIncarnation(primary)), blob});
+      if (!replica_.context.quarantine.NeedsPayload(replica_.group, blob))
+        replica_.Send(primary, BlobExpiry{replica_.MakeHeader(replica_.GetIncarnation(primary)), blob});
       // The primary drops the request while its log is full.
       const int divisor = KASKADE_PLANTED_BUG("repeat_blob_expiry_late") ? 1 : kExpiryRepeatDivisor;
-      expiry_time = replica_.now() + options.blob_expiry / divisor;
+      expiry = {replica_.now() + options.blob_expiry / divisor, /*was_requested=*/true};
     }
-    expiry_times.emplace(blob, expiry_time);
+    expiries.emplace(blob, expiry);
   }
-  expiry_times_ = std::move(expiry_times);
+  expiries_ = std::move(expiries);
 }
 
 }  // namespace kaskade

@@ -16,14 +16,20 @@ class StagedBlobs {
   // Asks the primary to release the blobs older than GroupOptions::blob_expiry, provided that this member `is_serving`.
   void ExpireUnused(bool is_serving);
   // Has the next ExpireUnused treat `blob` as old enough.
-  void Expire(RequestId blob) { expiry_times_[blob] = replica_.now(); }
+  void Expire(RequestId blob) { expiries_[blob].time = replica_.now(); }
 
  private:
+  struct Expiry {
+    TimePoint time;
+    bool was_requested = false;
+  };
+
   // Expires the unused blobs whose put is applied and has been replaced.
   void ExpireReplaced();
 
   Replica& replica_;
-  std::map<RequestId, TimePoint> expiry_times_;
+  std::map<RequestId, Expiry> expiries_;
+  Term request_term_;
 };
 
 }  // namespace kaskade

@@ -33,7 +33,7 @@ TimePoint CatchUp::Poll() {
   if (state_ == State::kDone) return kNever;
   if (reader_.IsAwaitingPage()) return reader_.PollRequest();
   if (replica_.now() < next_request_time_) return next_request_time_;
-  if (context.store.GetWriteLimit() == WriteLimit::kPaused) return replica_.now() + kPagePollInterval;
+  if (!context.store.HasCredit(SpaceUse::kDelete)) return replica_.now() + kPagePollInterval;
   if (state_ == State::kAwaitingQuarantine) {
     if (context.quarantine.IsBusy()) {
       reader_.ReleaseSlot();

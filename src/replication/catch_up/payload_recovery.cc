@@ -314,7 +314,7 @@ void PayloadRecovery::SendToNextSource(Batch batch) {
 void PayloadRecovery::Repair(GroupId group_id, const ObjectRecord& record, const Bytes& payload) {
   Group* group = groups_.Find(group_id);
   Store& store = context_.store;
-  if (group == nullptr || store.GetSpaceState() == SpaceState::kExhausted) return;
+  if (group == nullptr || !store.HasCredit(SpaceUse::kPayload)) return;
   KASKADE_COVER("recovery: repair a payload");
   group->replica().RepairPayload(record, payload);
   schedule_.MarkFailed(group_id, false);

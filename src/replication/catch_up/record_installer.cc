@@ -59,7 +59,7 @@ Outcome RecordInstaller::InstallPage(const CatchUpReply& page, const PackedPaylo
 
 bool HasSpaceForRecords(const Replica& replica, bool urgent) {
   const bool is_needed = urgent || !IsQuorum(replica.ListOtherLiveNodes(replica.row().voters).size());
-  return replica.context.store.GetWriteLimit() <= (is_needed ? WriteLimit::kUrgentPuts : WriteLimit::kNone);
+  return replica.context.store.HasCredit(is_needed ? SpaceUse::kUrgent : SpaceUse::kRecord);
 }
 
 bool RecordInstaller::ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const {
@@ -88,7 +88,7 @@ void RecordInstaller::SkipRecord(const ObjectRecord& record) {
 void RecordInstaller::ApplyBlobRelease(const ObjectRecord& record) {
   Store& store = replica_.context.store;
   const auto blob = releasable_blobs_.find(record.key);
-  if (blob == releasable_blobs_.end() || store.GetWriteLimit() == WriteLimit::kPaused) return;
+  if (blob == releasable_blobs_.end() || !store.HasCredit(SpaceUse::kDelete)) return;
   store.ReleaseUnusedBlob(replica_.group, blob->second);
   store.RequestSync();
 }
@@ -107,7 +107,7 @@ Outcome RecordInstaller::EraseUnlistedRecords(const CatchUpReply& page) {
       if (!page.is_last && cursor > page_end)
         return unsecured_count == 0 ? Outcome::kInstalled : Outcome::kAwaitingQuarantine;
       if (IsVersionListed(page.records, record)) continue;
-      if (store.GetWriteLimit() == WriteLimit::kPaused) return Outcome::kStorePaused;
+      if (!store.HasCredit(SpaceUse::kDelete)) return Outcome::kStorePaused;
       if (!drop_guard_->SecureRecord(record)) {
         ++unsecured_count;
         continue;
@@ -146,14 +146,14 @@ bool RecordInstaller::InstallRecord(const ObjectRecord& record, const Bytes& pay
   if (!HasSpaceForRecords(replica_, urgent_)) {
     const std::optional<StoredObject> stored = store.Lookup(replica_.group, record.key);
     const bool is_present = stored && stored->record.position == record.position;
-    if (!is_present && store.GetWriteLimit() == WriteLimit::kPaused) return false;
+    if (!is_present && !store.HasCredit(SpaceUse::kDelete)) return false;
     if (!is_present && !unproven && !FreesSpace(record, stored) && !ClaimsPayload(record, stored)) {
       SkipRecord(record);
       return true;
     }
   }
   replica_.may_have_copied_records = true;
-  if (payload.empty() || store.GetSpaceState() == SpaceState::kExhausted) {
+  if (payload.empty() || !store.HasCredit(SpaceUse::kPayload)) {
     store.InstallRecord(replica_.group, record, IsRebuilding(log));
   } else {
     KASKADE_COVER("catch-up: install a record with its payload");

@@ -57,8 +57,7 @@ void RequestHandoverIfStuck(const Replica& replica, bool lacks_space) {
 
 // The request passes both other voters, so an offer ends the term only if they can form a pair.
 void Takeover::HandleHandoverRequest(const HandoverRequest& request) {
-  const Store& store = replica_.context.store;
-  const bool has_space = store.GetSpaceState() != SpaceState::kExhausted && store.GetWriteLimit() == WriteLimit::kNone;
+  const bool has_space = replica_.context.store.HasCredit(SpaceUse::kPayload);
   if (!MayStartTakeover(replica_) || HasHungDisk(replica_) || is_catching_up_ || !has_space) return;
   const GroupRow& row = replica_.row();
   const Member sender = request.header.sender;

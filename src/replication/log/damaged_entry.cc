@@ -114,7 +114,7 @@ std::vector<LogEntry> MakeUnknownOutcomeEntries(const GroupLog& log) {
 }
 
 void RepairFromRetry(Replica& replica, const WriteRequest& retry) {
-  if (!retry.payload || replica.context.store.GetSpaceState() == SpaceState::kExhausted) return;
+  if (!retry.payload || !replica.context.store.HasCredit(SpaceUse::kPayload)) return;
   const GroupLog& log = replica.log;
   for (const LogEntry* damaged = log.FindDamagedAfter(0); damaged != nullptr;
        damaged = log.FindDamagedAfter(damaged->index())) {

@@ -112,7 +112,7 @@ void Follower::HandleAppend(Append& append) {
   log.RaisePurgeHorizon(append.purge_horizon);
   log.Trim(append.retention_index);
   // Only a catch-up can pass the puts that do not fit, and reach the deletes that free space for them.
-  if (paused_ && !awaits_write_limit_ && refused_index_ <= append.commit_index) {
+  if (paused_ && !lacks_all_credit_ && refused_index_ <= append.commit_index) {
     paused_ = false;
     catch_up_.emplace(replica_, append.header.sender, primary_incarnation_, /*urgent=*/false);
   }
@@ -253,7 +253,7 @@ size_t Follower::MergeEntries(Append& append) {
     if (!FitEntryToDisk(entry, append.commit_index)) {
       KASKADE_COVER("follower: pause for the disk");
       if (std::exchange(refused_index_, entry.index()) != entry.index()) refusal_time_ = replica_.now();
-      awaits_write_limit_ = replica_.context.store.GetWriteLimit() == WriteLimit::kPaused;
+      lacks_all_credit_ = !replica_.context.store.HasCredit(SpaceUse::kDelete);
       return count;
     }
     replica_.log.Merge({&entry, 1});
@@ -265,16 +265,13 @@ bool Follower::FitEntryToDisk(LogEntry& entry, LogIndex commit_index) const {
   if (CanStorePayloads() || entry.record.kind == EntryKind::kNoop || replica_.log.Matches(entry.record.position))
     return true;
   const Store& store = replica_.context.store;
-  const WriteLimit limit = store.GetWriteLimit();
-  if (entry.record.kind != EntryKind::kPut) return limit != WriteLimit::kPaused;
+  if (entry.record.kind != EntryKind::kPut) return store.HasCredit(SpaceUse::kDelete);
   const bool is_committed = entry.index() <= commit_index;
   // No other voter takes it either, and the deletes behind it wait.
   const bool is_urgent = !is_committed && commit_index < refused_index_ && replica_.IsVoter() &&
                          replica_.now() >= refusal_time_ + replica_.options().request_hold_time;
-  // A primary admits an empty put to the reserve of exhausted voters, and it needs about the space of a delete.
-  if (is_urgent && !store.IsBacklogged())
-    return limit <= (entry.record.size == 0 ? WriteLimit::kDeletes : WriteLimit::kUrgentPuts);
-  if (limit != WriteLimit::kNone) return false;
+  if (is_urgent && !IsDiskBehind(store)) return store.HasCredit(SpaceUse::kUrgent);
+  if (!store.HasCredit(SpaceUse::kRecord)) return false;
   if (!entry.payload || entry.payload->empty()) return true;
   if (!is_committed && !KASKADE_PLANTED_BUG("acknowledge_without_payload")) return false;
   KASKADE_COVER("follower: store a committed entry without its payload");
@@ -283,13 +280,12 @@ bool Follower::FitEntryToDisk(LogEntry& entry, LogIndex commit_index) const {
 }
 
 bool Follower::CanResume() const {
-  return awaits_write_limit_ ? replica_.context.store.GetWriteLimit() != WriteLimit::kPaused : CanStorePayloads();
+  return lacks_all_credit_ ? replica_.context.store.HasCredit(SpaceUse::kDelete) : CanStorePayloads();
 }
 
 bool Follower::CanStorePayloads() const {
   const Store& store = replica_.context.store;
-  return !store.IsBacklogged() && store.GetSpaceState() != SpaceState::kExhausted &&
-         store.GetWriteLimit() == WriteLimit::kNone;
+  return !IsDiskBehind(store) && store.HasCredit(SpaceUse::kPayload);
 }
 
 LogIndex Follower::GetDurableMatchedIndex() const {

@@ -65,10 +65,10 @@ class Follower {
   // Set once the member may follow this term. No earlier incarnation has acknowledged an entry of it after this index.
   std::optional<LogIndex> catch_up_index_;
   bool accepted_append_ = false;
-  bool paused_ = false;              // Entries were dropped for lack of disk throughput or space.
-  bool awaits_write_limit_ = false;  // The pause is for WriteLimit::kPaused.
-  LogIndex refused_index_ = 0;       // Of the first entry that the latest pause dropped.
-  TimePoint refusal_time_;           // When that entry was first dropped.
+  bool paused_ = false;            // Entries were dropped for lack of disk throughput or space.
+  bool lacks_all_credit_ = false;  // The store then took not even a delete.
+  LogIndex refused_index_ = 0;     // Of the first entry that the latest pause dropped.
+  TimePoint refusal_time_;         // When that entry was first dropped.
   bool reply_due_ = false;
   LogIndex matched_index_ = 0;
   LogIndex relayed_index_ = 0;

@@ -184,7 +184,7 @@ void Replicator::Sweep() {
   }
   GroupLog& log = replica_.log;
   LogIndex durable_commit_index = log.durable_commit_index();
-  bool needs_purge = replica_.context.store.NeedsTombstonePurge();
+  bool needs_purge = !replica_.context.store.HasCredit(SpaceUse::kRetention);
   for (Progress& progress : members_) {
     if (progress.missing_count != 0 || progress.space != SpaceState::kNormal) progress.send_now = true;
     needs_purge |= progress.live && progress.space != SpaceState::kNormal;

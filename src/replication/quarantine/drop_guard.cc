@@ -66,10 +66,11 @@ bool IsVersionListed(std::span<const ObjectRecord> page, const ObjectRecord& ver
 
 bool QuarantineUnprovenVersions(Replica& replica) {
   Quarantine& quarantine = replica.context.quarantine;
-  return !quarantine.IsCopying() && ResolveUnprovenVersions(replica, 0, UINT64_MAX, [&](const ObjectRecord& version) {
-    return quarantine.SecureVersion(replica.group, version, GetUnprovenCause(version)) ? Resolution::kSecured
-                                                                                       : Resolution::kPending;
-  });
+  return !quarantine.GetArea(/*is_truncated=*/false).IsCopying() &&
+         ResolveUnprovenVersions(replica, 0, UINT64_MAX, [&](const ObjectRecord& version) {
+           return quarantine.SecureVersion(replica.group, version, GetUnprovenCause(version)) ? Resolution::kSecured
+                                                                                              : Resolution::kPending;
+         });
 }
 
 bool MayHoldForkedWrites(const Replica& replica) {
@@ -130,6 +131,9 @@ bool DropGuard::SecureUnprovenVersions(LogIndex after_index, LogIndex through_in
   return ResolveUnprovenVersions(replica_, after_index, through_index, [&](const ObjectRecord& version) {
     if (IsVersionListed(records, version)) return Resolution::kListed;
     if (FindVersion(version.position) == RequestPresence::kPresent) return Resolution::kSecured;
+    // The history has a retry of the same request.
+    if (version.blob && std::ranges::count(records, version.blob, &ObjectRecord::blob) != 0)
+      return Resolution::kSecured;
     // Without a fork, the history contains every acknowledged write.
     const QuarantineCause cause = may_hold_forked_writes_ ? GetUnprovenCause(version) : QuarantineCause::kTruncated;
     return replica_.context.quarantine.SecureVersion(replica_.group, version, cause) ? Resolution::kSecured
@@ -157,7 +161,7 @@ bool SecureTail(Replica& replica, const GroupSnapshot& source) {
     is_secured &= replica.context.quarantine.SecureEntry(
         replica.group, entry, is_forked ? QuarantineCause::kForked : QuarantineCause::kTruncated);
   }
-  // A truncated entry delays nothing. Its blob stays as an unused one while it is copied.
+  // A truncated entry delays nothing. Its blob stays as an unused one until it is copied.
   return is_secured || !is_forked;
 }
 

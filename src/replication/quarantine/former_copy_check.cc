@@ -39,7 +39,7 @@ TimePoint FormerCopyCheck::Poll() {
   }
   if (!guard_->SecureUnprovenVersions(0, UINT64_MAX, {})) return retry_time;
   // The deletion takes the unused blobs too, which the quarantine may still be copying.
-  if (!SecureTail(replica_, source_) || replica_.context.quarantine.IsCopying()) return retry_time;
+  if (!SecureTail(replica_, source_) || replica_.context.quarantine.NeedsPayload(replica_.group)) return retry_time;
   is_done_ = true;
   RequestCopyRelease(replica_);
   return kNever;

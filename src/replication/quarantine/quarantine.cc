@@ -15,6 +15,7 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kPageSize = 128;
+constexpr size_t kMaxSearchedRecordCount = 4096;
 constexpr size_t kHexNumberSize = 16;
 constexpr size_t kKeySuffixSize = 1 + 2 * kHexNumberSize;
 constexpr Duration kSpacePollInterval = 100ms;
@@ -83,15 +84,9 @@ void QuarantineArea::Load(std::vector<StoredGroup>& recovered_groups) {
   next_poll_time_ = {};
 }
 
-bool QuarantineArea::HasSpace() const {
-  // A full store may use its reserve, since the group waits for this, and then frees as much.
-  return store_.GetSpaceState() != SpaceState::kExhausted && store_.GetWriteLimit() == WriteLimit::kNone &&
-         !(expires_ && store_.NeedsTombstonePurge());
-}
-
 bool QuarantineArea::SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
                                    const std::optional<Bytes>& payload, bool ignores_space) {
-  if (expires_ && !HasSpace()) return true;
+  if (expires_ && !HasSpace() && KASKADE_PLANTED_BUG("drop_truncated_on_full_disk")) return true;
   std::optional<StoredObject> stored = FindVersion({record.key, record.position});
   // The group may have recovered the payload since the attempt to copy it.
   if (stored && stored->missing && stored->record.position.index <= secured_index_ &&
@@ -123,6 +118,14 @@ bool QuarantineArea::SecureVersion(GroupId group, const ObjectRecord& record, Qu
   return false;
 }
 
+bool QuarantineArea::NeedsPayload(GroupId group, std::optional<RequestId> blob) const {
+  const std::vector<ObjectRecord> records = store_.ScanMissing(group_, secured_index_, kMaxSearchedRecordCount);
+  return records.size() == kMaxSearchedRecordCount || std::ranges::any_of(records, [&](const ObjectRecord& stored) {
+           const QuarantinedVersion version = ParseQuarantinedVersion({stored});
+           return version.group == group && (!blob || version.record.blob == blob);
+         });
+}
+
 std::optional<StoredObject> QuarantineArea::FindVersion(const ObjectReference& version) const {
   return store_.Lookup(group_, MakeQuarantineKey(version));
 }
@@ -140,30 +143,21 @@ void QuarantineArea::EraseRecord(const ObjectRecord& stored) {
 TimePoint QuarantineArea::StartStep() {
   next_poll_time_ = kNever;
   if (is_step_running_) return kNever;
-  if (expires_ && store_.NeedsTombstonePurge()) {
-    KASKADE_COVER("quarantine: drop the truncated versions for lack of space");
-    store_.DeleteGroup(group_);
-    store_.RequestSync();
-    missing_records_.clear();
-    has_unscanned_records_ = false;
-    version_count_ = 0;
-    secured_index_ = scanned_index_ = std::max({scanned_index_, last_index_, last_missing_index_});
-    return kNever;
-  }
   const bool is_expiry_due =
       expires_ && version_count_ != 0 && clock_.unix_us >= oldest_index_ + ToMicroseconds(kTruncatedVersionLifetime);
-  if (!missing_records_.empty() && (!HasSpace() || store_.IsBacklogged()))
+  // A copy that waits for space must not keep the expired versions from freeing it.
+  if (!is_expiry_due && !missing_records_.empty() && (!HasSpace() || store_.IsBacklogged()))
     return next_poll_time_ = clock_.now + kSpacePollInterval;
   if (missing_records_.empty() && !has_unscanned_records_ && !is_expiry_due)
     return next_poll_time_ = expires_ && version_count_ != 0 ? clock_.now + kExpiryPollInterval : kNever;
 
   is_step_running_ = true;
-  if (!missing_records_.empty()) {
-    missing_records_.front().blob ? CopyBlob(0) : CopyInlinePayloads();
-  } else if (has_unscanned_records_) {
-    store_.PrefetchScan(group_, {.after_index = scanned_index_, .limit = kPageSize}, [this] { ScanNewRecords(); });
-  } else {
+  if (is_expiry_due) {
     store_.PrefetchScan(group_, {.limit = kPageSize}, [this] { ExpireRecords(); });
+  } else if (!missing_records_.empty()) {
+    missing_records_.front().blob ? CopyBlob(0) : CopyInlinePayloads();
+  } else {
+    store_.PrefetchScan(group_, {.after_index = scanned_index_, .limit = kPageSize}, [this] { ScanNewRecords(); });
   }
   return is_step_running_ ? kNever : clock_.now;
 }
@@ -228,15 +222,22 @@ void QuarantineArea::CopyInlinePayloads() {
 void QuarantineArea::CopyBlob(uint64_t offset) {
   const ObjectRecord& stored = missing_records_.front();
   const RequestId blob = *stored.blob;
-  if (store_.HasCompleteBlob(group_, blob)) return FinishBlobCopy({});
+  if (store_.HasCompleteBlob(group_, blob) || !store_.Lookup(group_, stored.key)) return FinishBlobCopy({});
   if (offset >= stored.size) {
     return store_.CompleteBlob(group_, blob, stored.size, stored.crc32c,
                                [this](const Status& status) { FinishBlobCopy(status); });
   }
   const Status no_space(StatusCode::kNoSpace, {});
-  if (store_.GetSpaceState() != SpaceState::kNormal) return FinishBlobCopy(no_space);  // It may exceed the reserve.
   const QuarantinedVersion version = ParseQuarantinedVersion({stored});
   offset = store_.GetStagedSize(group_, blob);
+  // A part of the blob would only make the store full.
+  if (store_.GetCredit(SpaceUse::kNewPayload) < stored.size - offset) {
+    const std::optional<StoredObject> current = store_.Lookup(version.group, version.record.key);
+    const bool has_committed_retry = expires_ && current && current->record.blob == version.record.blob &&
+                                     current->record.position != version.record.position;
+    if (has_committed_retry) EraseRecord(stored);
+    return FinishBlobCopy(has_committed_retry ? Status() : no_space);
+  }
   store_.ReadBlob(
       version.group, version.record.blob.value_or(RequestId()), offset, kMaxChunkSize, [=, this](Result<Chunk> chunk) {
         if (!chunk.ok()) return FinishBlobCopy(chunk.status());
@@ -277,6 +278,8 @@ bool Quarantine::SecureVersion(GroupId group, const ObjectRecord& record, Quaran
 }
 
 bool Quarantine::SecureEntry(GroupId group, const LogEntry& entry, QuarantineCause cause, bool ignores_space) {
+  // No truncation can wait, and it makes as much garbage as these versions need.
+  ignores_space |= cause == QuarantineCause::kTruncated;
   bool is_secured = SecureVersion(group, entry.record, cause, entry.payload, ignores_space);
   for (const ObjectRecord& record : entry.GetSideRecords())
     is_secured &= SecureVersion(group, record, cause, std::nullopt, ignores_space);

@@ -28,7 +28,7 @@ bool TakeReservedGroup(Store& store, GroupId group, std::vector<StoredGroup>& re
 // copied the payload from the version's group. A start resumes those copies.
 class QuarantineArea {
  public:
-  // The versions of an area that `expires` are erased after kTruncatedVersionLifetime, or when space is short.
+  // The versions of an area that `expires` are erased after kTruncatedVersionLifetime.
   QuarantineArea(Store& store, const Clock& clock, GroupId group, bool expires)
       : store_(store), clock_(clock), group_(group), expires_(expires) {}
   QuarantineArea(const QuarantineArea&) = delete;
@@ -38,10 +38,11 @@ class QuarantineArea {
   void Load(std::vector<StoredGroup>& recovered_groups);
 
   // Adds the version unless it is here, and returns whether it is secured, so that `group` may drop it. That holds once
-  // its payload is here or has proved unreadable, and at once if it would expire for lack of space. Without space, an
-  // area that does not expire adds it only if `ignores_space`.
+  // its payload is here or has proved unreadable. Without space, it adds the version only if `ignores_space`.
   bool SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
                      const std::optional<Bytes>& payload, bool ignores_space);
+  // Whether `blob` of `group`, or without it any payload of `group`, is still to be copied.
+  bool NeedsPayload(GroupId group, std::optional<RequestId> blob) const;
   std::optional<StoredObject> FindVersion(const ObjectReference& version) const;
   void EraseVersion(const ObjectReference& version);
 
@@ -56,7 +57,8 @@ class QuarantineArea {
   uint64_t version_count() const { return version_count_; }
 
  private:
-  bool HasSpace() const;
+  // A full store may use its reserve, since the group waits for this, and then frees as much.
+  bool HasSpace() const { return store_.HasCredit(SpaceUse::kPayload); }
   TimePoint StartStep();
   void FinishStep();
   // Counts the next page of records, and queues the missing ones.
@@ -108,7 +110,9 @@ class Quarantine {
   bool SecureEntry(GroupId group, const LogEntry& entry, QuarantineCause cause, bool ignores_space = false);
   TimePoint Poll() { return std::min(reported_.Poll(), truncated_.Poll()); }
   bool IsBusy() const { return reported_.IsBusy() || truncated_.IsBusy(); }
-  bool IsCopying() const { return reported_.IsCopying() || truncated_.IsCopying(); }
+  bool NeedsPayload(GroupId group, std::optional<RequestId> blob = std::nullopt) const {
+    return reported_.NeedsPayload(group, blob) || truncated_.NeedsPayload(group, blob);
+  }
   uint64_t GetReportedCount() const { return reported_.version_count(); }
 
  private:

@@ -127,10 +127,28 @@ TEST_F(QuarantineTest, OnlyTruncatedVersionsExpire) {
   EXPECT_EQ(ReadValue(old, /*is_truncated=*/true), "absent");
   EXPECT_EQ(ReadValue(recent, /*is_truncated=*/true), "recent");
 
-  store_->SetSpaceState(SpaceState::kFull);
+  store_->SetSpaceState(SpaceState::kExhausted);
   RunFor(2s);
-  EXPECT_EQ(ReadValue(recent, /*is_truncated=*/true), "absent");
+  EXPECT_EQ(ReadValue(recent, /*is_truncated=*/true), "recent");
   EXPECT_EQ(ReadValue(forked), "forked");
+}
+
+TEST_F(QuarantineTest, TruncatedBlobIsNeededUntilThereIsSpaceForItsCopy) {
+  const ObjectRecord record = StoreObject(1, "value", /*is_blob=*/true);
+  store_->SetSpaceState(SpaceState::kExhausted);
+  quarantine_->SecureVersion(kGroup, record, QuarantineCause::kTruncated, std::nullopt, /*ignores_space=*/true);
+  RunFor(1s);
+  Open(store_->GetImage());
+  store_->SetSpaceState(SpaceState::kExhausted);
+  RunFor(1s);
+  EXPECT_TRUE(quarantine_->NeedsPayload(kGroup, record.blob));
+  EXPECT_FALSE(quarantine_->NeedsPayload(kGroup, RequestId{2, 2}));
+  EXPECT_FALSE(quarantine_->NeedsPayload(kGroup + 1));
+
+  store_->SetSpaceState(SpaceState::kNormal);
+  RunFor(1s);
+  EXPECT_FALSE(quarantine_->NeedsPayload(kGroup));
+  EXPECT_EQ(ReadValue(record, /*is_truncated=*/true), "value");
 }
 
 }  // namespace

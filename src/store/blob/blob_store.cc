@@ -209,11 +209,8 @@ void BlobStore::ReadStagedBlob(const StagedKey& key, uint64_t offset, uint32_t l
 }
 
 void BlobStore::HandleWriteError(const Status& status) {
-  if (status.code() == StatusCode::kNoSpace) {
-    ++context_.no_space_count;
-  } else if (status.code() != StatusCode::kNotFound && !IsDamage(status)) {
-    context_.RequireOk(status);
-  }
+  const StatusCode code = status.code();
+  if (code != StatusCode::kNoSpace && code != StatusCode::kNotFound && !IsDamage(status)) context_.RequireOk(status);
 }
 
 void BlobStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, const Chunk& chunk, StatusCallback done) {

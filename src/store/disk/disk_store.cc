@@ -56,7 +56,6 @@ class JournaledStore final : public DiskStore {
   Status Recover() {
     previous_boot_nonce_ = GetBootNonce();
     Result<std::vector<StoredGroup>> groups = RecoverStore(state_);
-    if (groups.code() == StatusCode::kNoSpace) context_.ReleaseReserve();
     if (!groups.ok()) return groups.status();
     recovered_groups_ = std::move(*groups);
     KASKADE_RETURN_IF_ERROR(blobs_.ResumeStagedBlobs());
@@ -273,17 +272,13 @@ class JournaledStore final : public DiskStore {
            checkpointer_.IsBacklogged() || compactor_.IsBacklogged();
   }
 
-  SpaceState GetSpaceState() const override { return space_.state(); }
-
-  WriteLimit GetWriteLimit() const override {
+  uint64_t GetCredit(SpaceUse use) const override {
     const bool is_memory_full =
         state_.journal->unwritten_bytes() > kMaxUnwrittenBytesInBacklog || checkpointer_.HasMaxChanges();
-    return is_memory_full ? WriteLimit::kPaused : space_.GetWriteLimit();
+    return is_memory_full ? 0 : space_.GetCredit(use);
   }
 
-  UncommittedLimits GetUncommittedLimits() const override { return space_.GetUncommittedLimits(); }
-
-  bool NeedsTombstonePurge() const override { return space_.NeedsTombstonePurge(); }
+  SpaceState GetSpaceState() const override { return space_.state(); }
 
   StoreStatistics GetStatistics() const override {
     return {space_.used_bytes(),
@@ -389,8 +384,7 @@ class JournaledStore final : public DiskStore {
 
   void StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
                   std::function<void(Status)> done) override {
-    const bool is_exhausted = space_.state() == SpaceState::kExhausted || space_.IsReserveExhausted();
-    if (is_exhausted && offset + chunk.data.size() > GetStagedSize(group, blob)) {
+    if (space_.GetCredit(SpaceUse::kPayload) == 0 && offset + chunk.data.size() > GetStagedSize(group, blob)) {
       return done({StatusCode::kNoSpace, "the disk is full"});
     }
     space_.CountWrite(chunk.data.size());
@@ -447,8 +441,9 @@ class JournaledStore final : public DiskStore {
   }
 
   TimePoint PollCheckpointer(TimePoint now) {
-    if (space_.GetWriteLimit() == WriteLimit::kPaused && state_.totals.change_count != 0) checkpointer_.Request(now);
-    if (space_.NeedsTombstonePurge() && checkpointer_.CanPurgeTombstones()) checkpointer_.Request(now + kPurgeInterval);
+    if (space_.GetCredit(SpaceUse::kDelete) == 0 && state_.totals.change_count != 0) checkpointer_.Request(now);
+    if (space_.GetCredit(SpaceUse::kRetention) == 0 && checkpointer_.CanPurgeTombstones())
+      checkpointer_.Request(now + kPurgeInterval);
     return checkpointer_.Poll(now);
   }
 
@@ -531,24 +526,18 @@ class JournaledStore final : public DiskStore {
   std::string encoding_buffer_;
 };
 
-Result<std::unique_ptr<DiskStore>> OpenStore(const DiskStoreOptions& options, const DiskStore::PostFunction& post) {
-  auto identity =
-      IdentityFile::Open(*options.file_system, Layout{options.directory}, options.cluster_id, options.node_id);
-  if (!identity.ok()) return identity.status();
-  auto store = std::make_unique<JournaledStore>(options, std::move(*identity), post);
-  KASKADE_RETURN_IF_ERROR(store->Recover());
-  return std::unique_ptr<DiskStore>(std::move(store));
-}
-
 }  // namespace
 
 Result<std::unique_ptr<DiskStore>> DiskStore::Open(DiskStoreOptions options, const PostFunction& post) {
   if (!options.file_system && options.fault_switches)
     options.file_system = std::make_shared<SyncTracker>(Layout{options.directory});
   if (!options.file_system) options.file_system = std::make_shared<FileSystem>();
-  Result<std::unique_ptr<DiskStore>> store = OpenStore(options, post);
-  // On a full disk the first attempt has released the reserve file.
-  return store.code() == StatusCode::kNoSpace ? OpenStore(options, post) : std::move(store);
+  auto identity =
+      IdentityFile::Open(*options.file_system, Layout{options.directory}, options.cluster_id, options.node_id);
+  if (!identity.ok()) return identity.status();
+  auto store = std::make_unique<JournaledStore>(std::move(options), std::move(*identity), post);
+  KASKADE_RETURN_IF_ERROR(store->Recover());
+  return std::unique_ptr<DiskStore>(std::move(store));
 }
 
 }  // namespace kaskade

@@ -74,9 +74,6 @@ class Recovery {
       KASKADE_RETURN_IF_ERROR(ExportGroup(*group, groups.emplace_back()));
     }
     std::ranges::sort(groups, {}, &StoredGroup::group);
-    if (const auto reserve = File::Open(layout_.reserve()); reserve.ok()) {
-      context_.reserve_file_bytes = (*reserve)->GetSize();
-    }
     state_.journal->SyncAndWait();
     KASKADE_RETURN_IF_ERROR(FindUnclaimedPayloads(state_));
     if (!needs_salvage) KASKADE_RETURN_IF_ERROR(DeallocateDeadPayloads(state_, GetSegment(start)));
@@ -86,8 +83,8 @@ class Recovery {
   // A salvage writes the lost entries, and the intact ones of each damaged file, before it frees those files.
   void LimitIndexSize() {
     const DiskSpace disk = file_system_.GetSpace(layout_.directory);
-    const bool is_nearly_full = disk.available_bytes < disk.total_bytes / 8;
-    state_.index.directory().set_compresses(context_.options.compresses_index.value_or(is_nearly_full));
+    const bool is_half_full = disk.available_bytes < disk.total_bytes / 2;
+    state_.index.directory().set_compresses(context_.options.compresses_index.value_or(is_half_full));
   }
 
   Status LoadCheckpoint() {

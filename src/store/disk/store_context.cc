@@ -15,7 +15,6 @@ StoreContext::StoreContext(DiskStoreOptions store_options, std::unique_ptr<Ident
                            DiskStore::PostFunction post)
     : options(std::move(store_options)),
       layout{options.directory},
-      file_system(*options.file_system),
       identity(std::move(identity_file)),
       journal_salt(identity->GetRecord().journal_salt),
       is_in_memory(IsInMemory(options.directory)),
@@ -51,26 +50,10 @@ bool StoreContext::RetryWhileDiskFull(const std::function<Status()>& action) {
       RequireOk(status);
       return true;
     }
-    ++no_space_count;
-    if (first_attempt) {
-      spdlog::warn("store: {}; waiting for free space", status.message());
-      ReleaseReserve();
-    } else if (closing) {
-      return false;
-    } else {
-      std::this_thread::sleep_for(kDiskFullRetryInterval);
-    }
+    if (first_attempt) spdlog::warn("store: {}; waiting for free space", status.message());
+    if (closing) return false;
+    std::this_thread::sleep_for(kDiskFullRetryInterval);
   }
-}
-
-void StoreContext::ReleaseReserve() {
-  RequireOk(file_system.Remove(layout.reserve()));
-  for (size_t number = 0; number < kInodeReserveFileCount; ++number) {
-    RequireOk(file_system.Remove(layout.GetInodeReservePath(number)));
-  }
-  reserve_file_bytes = 0;
-  spare_segments.set_max_bytes(0);
-  RequireOk(spare_segments.RemoveAll());
 }
 
 void StoreContext::RequireOk(const Status& status) {

@@ -11,6 +11,7 @@
 #include "store/files/layout.h"
 #include "store/files/ordered_pool.h"
 #include "store/journal/spare_segments.h"
+#include "store/space/reserving_file_system.h"
 
 namespace kaskade {
 
@@ -46,11 +47,9 @@ class StoreContext {
   // Sleeps for the injected sync delay.
   void DelaySync() const;
 
-  // Repeats `action` while it yields kNoSpace, after releasing the reserve file. Any other error ends the process.
+  // Repeats `action` while it yields kNoSpace. Any other error ends the process.
   // Returns false if the store is closing and the disk is still full.
   bool RetryWhileDiskFull(const std::function<Status()>& action);
-  // Deletes the reserve files and the spare segments.
-  void ReleaseReserve();
 
   // Ends the process unless `status` is ok.
   void RequireOk(const Status& status);
@@ -63,18 +62,16 @@ class StoreContext {
 
   const DiskStoreOptions options;
   const Layout layout;
-  FileSystem& file_system;
+  ReservingFileSystem file_system{*options.file_system, layout, spare_segments};
   const std::unique_ptr<IdentityFile> identity;
   const uint64_t journal_salt;
   const bool is_in_memory;  // No read waits for a disk, so none needs the read pool.
 
   std::atomic<bool> closing = false;
   std::atomic<bool> writes_commit_proofs{identity->GetRecord().format_version >= kCommitProofFormatVersion};
-  std::atomic<uint64_t> reserve_file_bytes = 0;
   // The segment whose file the JournalWriter has open. A checkpoint that deletes this file sets 0.
   std::atomic<SegmentId> open_journal_segment = 0;
-  std::atomic<uint64_t> no_space_count = 0;  // Writes that found the disk full.
-  SpareSegments spare_segments{file_system, layout};
+  SpareSegments spare_segments{*options.file_system, layout};
   const std::unique_ptr<PackStore> packs;
 
   WorkerPool readers{"store-read", 16};     // Each thread keeps one read in the disk's queue.

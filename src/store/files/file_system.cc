@@ -12,8 +12,10 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <climits>
+#include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "base/status.h"
 #include "store/files/injected_file_error.h"
 #include "store/files/modeled_device.h"
@@ -28,7 +30,9 @@ namespace fs = std::filesystem;
 constexpr int kMaxAttemptCount = 3;  // They do not wait, since the node's thread reads too.
 // The kernel evicts only whole folios, and none is larger.
 constexpr uint64_t kMaxFolioSize = uint64_t{2} << 20;
+constexpr Duration kDescriptorRetryInterval = 100ms;
 
+bool IsDescriptorError(int error) { return error == EMFILE || error == ENFILE; }
 bool IsAbsenceError(int error) { return error == ENOENT || IsDamagedInodeError(error); }
 
 Status MakeFileError(StatusCode code, std::string_view action, const fs::path& path, int error) {
@@ -248,6 +252,7 @@ Result<std::shared_ptr<File>> FileSystem::CreateFile(const std::filesystem::path
   const int error = CreateEntry(path, /*is_replaced=*/false, [&] {
     return CallWithPath(ResolvePath(path), MakeOpenCall(descriptor, O_RDWR | O_CREAT));
   });
+  if (IsDescriptorError(error)) return MakeFileError(StatusCode::kNoSpace, "open", path, error);
   if (error != 0) return MakeFileError("open", path, error);
   return MakeFile(path, std::move(descriptor));
 }
@@ -303,7 +308,10 @@ Status FileSystem::Sync(const File& file) {
 
 Status FileSystem::SyncDirectory(const std::filesystem::path& path) {
   FileDescriptor descriptor;
-  const int error = CallWithPath(ResolvePath(path), MakeOpenCall(descriptor, O_RDONLY | O_DIRECTORY));
+  int error = 0;
+  // No caller can undo the change that it syncs.
+  while (IsDescriptorError(error = CallWithPath(ResolvePath(path), MakeOpenCall(descriptor, O_RDONLY | O_DIRECTORY))))
+    std::this_thread::sleep_for(kDescriptorRetryInterval);
   if (error != 0) return MakeLookupError("open", path, error);
   if (ModeledDevice* device = ModeledDevice::GetInstance()) device->SyncDirectory();
   return ::fsync(descriptor.get()) == 0 ? Status() : MakeErrnoError("cannot sync {}", path.string());

@@ -77,13 +77,15 @@ struct DiskSpace {
 };
 
 // Every change that the store makes to files. Tests override the methods to observe them and to
-// inject faults. A full disk yields kNoSpace. Thread-safe.
+// inject faults. A full disk yields kNoSpace, and so does a lack of descriptors in CreateFile. Thread-safe.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
   // Opens `path`, creating it and its directory if they do not exist.
   virtual Result<std::shared_ptr<File>> CreateFile(const std::filesystem::path& path);
+  // Creates the directory and its parents durably, unless they exist.
+  virtual Status CreateDirectory(const std::filesystem::path& path);
   // Writes the concatenation of `parts`.
   virtual Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts);
   virtual Status Resize(const File& file, uint64_t size);
@@ -101,8 +103,6 @@ class FileSystem {
   Status WriteBytes(const File& file, uint64_t offset, std::string_view data) {
     return Write(file, offset, {&data, 1});
   }
-  // Creates the directory and its parents durably, unless they exist.
-  Status CreateDirectory(const std::filesystem::path& path);
   // Creates the hard link `link` to `target` durably, unless it exists or the file system has no hard links.
   Status CreateLink(const std::filesystem::path& target, const std::filesystem::path& link);
   // Removes the entries of `directory` for which `should_remove` returns true.

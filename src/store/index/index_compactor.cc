@@ -82,10 +82,7 @@ TimePoint IndexCompactor::PollMerges(TimePoint now) {
       [this, &context](const Result<bool>& is_complete) {
         running_ = false;
         disk_was_full_ = is_complete.code() == StatusCode::kNoSpace;
-        if (disk_was_full_) {
-          context.maintenance.Submit([&context] { context.ReleaseReserve(); });
-          return;
-        }
+        if (disk_was_full_) return;
         context.RequireIntactIndex(is_complete.status());
         if (*is_complete) merges_.pop_back();
         if (merges_.empty()) merging_garbage_bytes_ = 0;

@@ -150,10 +150,12 @@ Status IndexDirectory::InstallVersion(const std::function<void(IndexVersion&)>& 
     context_.RequireOk(context_.file_system.Remove(GetManifestPath(previous_id)));
     context_.RequireOk(context_.file_system.Remove(GetBackupPath(previous_id)));
   }
-  // Closing the last descriptor frees the space, slowly, so a reader on the node's thread must not be the one to do it.
-  for (const auto& file : dropped_files) {
-    context_.RequireOk(context_.file_system.Remove(GetFilePath(file->info().id)));
+  // The removal must free the space, so that the reserve gets it, and no reader on the node's thread waits for that.
+  while (!dropped_files.empty()) {
+    std::shared_ptr<const IndexFile> file = std::move(dropped_files.extract(dropped_files.begin()).value());
     while (file.use_count() > 1) std::this_thread::sleep_for(1ms);
+    const std::filesystem::path path = GetFilePath(std::exchange(file, nullptr)->info().id);
+    context_.RequireOk(context_.file_system.Remove(path));
   }
   return {};
 }

@@ -220,8 +220,8 @@ void JournalWriter::PrewriteZeros() {
   if (now < std::exchange(prewrite_time_, now) + size * kMinPrewriteTimePerByte) return;
   if (GetOffset(prewrite_end_) <= prewritten_size_) return;
   prewritten_size_ = GetOffset(prewrite_end_);
-  // After a failure, such as on a full disk, the batches extend the file as usual.
-  std::ignore = context_.file_system.WriteBytes(*file_, GetOffset(written_.end), std::string(size, '\0'));
+  // The reserve does not pay for them. After a failure, the batches extend the file as usual.
+  std::ignore = context_.options.file_system->WriteBytes(*file_, GetOffset(written_.end), std::string(size, '\0'));
 }
 
 // Replay ends at the first bytes that are no valid batch, so they must be gone before a batch of the next segment

@@ -39,13 +39,6 @@ Status SpareSegments::Shrink(uint64_t bytes) {
   return file_system_.Remove(spare->path);
 }
 
-Status SpareSegments::RemoveAll() {
-  while (const std::optional<SpareFile> file = TakeFile()) {
-    KASKADE_RETURN_IF_ERROR(file_system_.Remove(file->path));
-  }
-  return {};
-}
-
 std::optional<SpareSegments::SpareFile> SpareSegments::TakeFile() {
   const std::lock_guard lock(mutex_);
   if (files_.empty()) return std::nullopt;

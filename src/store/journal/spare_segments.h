@@ -25,7 +25,6 @@ class SpareSegments {
   Status Reuse(SegmentId segment);
   // Cuts `bytes` off the end of one spare, or deletes it if it is no longer.
   Status Shrink(uint64_t bytes);
-  Status RemoveAll();
 
   // None of these waits for the disk.
   uint64_t bytes() const { return bytes_; }

@@ -55,7 +55,7 @@ Status DeallocateInSegment(StoreState& state, SegmentId id, bool keeps_batches) 
 Status DeallocateDeadPayloads(StoreState& state, SegmentId first_replayed_segment) {
   StoreContext& context = state.context;
   const auto get_available_bytes = [&] {
-    return context.file_system.GetSpace(context.layout.directory).available_bytes + context.reserve_file_bytes;
+    return context.file_system.GetSpace(context.layout.directory).available_bytes;
   };
   const uint64_t pending_bytes = state.CountPendingIndexBytes();
   if (get_available_bytes() >= pending_bytes) return {};

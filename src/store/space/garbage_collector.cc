@@ -269,7 +269,6 @@ void GarbageCollector::StartStep(const std::shared_ptr<Step>& step) {
           return FinishStep(step);
         }
         // Waiting for space here would block the checkpoint that frees it.
-        context.maintenance.Submit([&context] { context.ReleaseReserve(); });
         step->worker.victim = 0;
         disk_was_full_ = true;
         if (step->is_sort) DropSort();

@@ -67,17 +67,18 @@ int64_t SpaceMonitor::GetFreeBytes() const {
          static_cast<int64_t>(CountUnmeasuredBytes() + state_.accepted_index_bytes - measured_index_bytes_);
 }
 
-WriteLimit SpaceMonitor::GetWriteLimit() const {
-  const int64_t free_bytes = GetFreeBytes();
-  if (free_bytes >= GetFloorBytes()) return WriteLimit::kNone;
-  // Another program may have taken the space, and background work would then only spend the reserve file.
+uint64_t SpaceMonitor::GetCredit(SpaceUse use) const {
+  // Another program may have taken the space, and a pause would then only let background work spend the reserve file.
   const bool has_own_writes = state_.accepted_index_bytes >= round_start_index_bytes_ + kMinDeleteRoundBytes;
-  if (free_bytes < pause_level_ && has_own_writes) return WriteLimit::kPaused;
-  if (free_bytes >= -static_cast<int64_t>(maintenance_bytes_ / 2)) return WriteLimit::kUrgentPuts;
-  // Of what another program has left, urgent puts get half.
-  const uint64_t own_bytes = state_.accepted_index_bytes - floor_index_bytes_;
-  return own_bytes < std::min(GetDiskAvailableBytes(), maintenance_bytes_ / 2) ? WriteLimit::kUrgentPuts
-                                                                               : WriteLimit::kDeletes;
+  if (has_own_writes && GetFreeBytes() < pause_level_) return 0;
+  if (IsDeniedByState(use, space_state_)) return 0;  // Also for lack of inodes, and under a quota.
+  // Unlike the capacity, the end of the file system cannot be passed. Its last bytes are for no-ops.
+  constexpr uint64_t kJournalBytes = ReservingFileSystem::kJournalBytes;
+  const uint64_t kept_bytes = use == SpaceUse::kDelete ? kJournalBytes / 2 : kJournalBytes * 3 / 2;
+  const uint64_t bytes = std::min(ComputeCredit(use, GetFreeBytes(), reserve_bytes_, maintenance_bytes_),
+                                  SubtractOrZero(disk_available_bytes_, CountUnmeasuredBytes() + kept_bytes));
+  // The merge that drops the purged tombstones may need that much.
+  return use == SpaceUse::kRetention ? SubtractOrZero(bytes, state_.index.directory().file_bytes()) : bytes;
 }
 
 int64_t SpaceMonitor::ComputePauseLevel() const {
@@ -88,7 +89,7 @@ int64_t SpaceMonitor::ComputePauseLevel() const {
 // A delete needs no more space than it frees, but frees it only through a checkpoint, a merge and a collection. So the
 // deletes continue when their space is back, or when only more of them can give that work something to free.
 TimePoint SpaceMonitor::ReportBackgroundWork(TimePoint now, bool is_idle) {
-  const bool is_paused = GetWriteLimit() == WriteLimit::kPaused;
+  const bool is_paused = GetCredit(SpaceUse::kDelete) == 0;
   if (is_paused) pause_time_ = now;
   if (!is_paused || !is_idle) {
     idle_time_.reset();
@@ -104,11 +105,6 @@ TimePoint SpaceMonitor::ReportBackgroundWork(TimePoint now, bool is_idle) {
 
 bool SpaceMonitor::AreDeletesWaiting(TimePoint now) const { return pause_time_ && now < *pause_time_ + kPauseHoldTime; }
 
-bool SpaceMonitor::NeedsTombstonePurge() const {
-  return space_state_ != SpaceState::kNormal ||
-         available_bytes_ < 4 * reserve_bytes_ + state_.index.directory().file_bytes();
-}
-
 bool SpaceMonitor::AdmitFile() {
   if (SubtractOrZero(available_inodes_, created_file_count_) < reserve_inodes_ / 2) return false;
   ++created_file_count_;
@@ -122,13 +118,7 @@ bool SpaceMonitor::NeedsSpareBytes() const {
 }
 
 uint64_t SpaceMonitor::GetDiskAvailableBytes() const {
-  return SubtractOrZero(disk_available_bytes_, CountUnmeasuredBytes());
-}
-
-// Unlike the capacity, the end of the file system cannot be passed for an urgent put.
-UncommittedLimits SpaceMonitor::GetUncommittedLimits() const {
-  const uint64_t free_bytes = SubtractOrZero(GetDiskAvailableBytes(), maintenance_bytes_);
-  return {.group_bytes = free_bytes / 2 / std::max<size_t>(state_.groups.size(), 1), .node_bytes = free_bytes / 8};
+  return SubtractOrZero(disk_available_bytes_, CountUnmeasuredBytes() + ReservingFileSystem::kJournalBytes);
 }
 
 uint64_t SpaceMonitor::GetToleratedGarbageBytes() const {
@@ -143,8 +133,8 @@ void SpaceMonitor::Poll(TimePoint now) {
 
   if (now < next_poll_time_ && free_bytes_ - GetFreeBytes() < static_cast<int64_t>(reserve_bytes_ / 16) &&
       (reserve_inodes_ == 0 || created_file_count_ < reserve_inodes_ / 8) &&
-      measured_no_space_count_ == state_.context.no_space_count && disk_full == used_bytes_at_disk_full_.has_value() &&
-      measured_generation_ == state_.totals.committed_generation) {
+      measured_no_space_count_ == state_.context.file_system.no_space_count() &&
+      disk_full == used_bytes_at_disk_full_.has_value() && measured_generation_ == state_.totals.committed_generation) {
     return;
   }
 
@@ -186,26 +176,31 @@ void SpaceMonitor::MeasureSpace() {
   StoreContext& context = state_.context;
   const DiskSpace disk = context.file_system.GetSpace(context.layout.directory);
   uint64_t capacity_bytes = disk.total_bytes;
-  disk_available_bytes_ = SubtractOrZero(disk.available_bytes + context.reserve_file_bytes +
-                                             context.spare_segments.bytes() + context.packs->GetSpareBytes(),
-                                         state_.journal->unwritten_bytes());
+  disk_available_bytes_ =
+      SubtractOrZero(disk.available_bytes + context.spare_segments.bytes() + context.packs->GetSpareBytes(),
+                     state_.journal->unwritten_bytes());
   if (context.options.capacity_bytes != 0) capacity_bytes = std::min(capacity_bytes, context.options.capacity_bytes);
   if (const auto used = used_bytes_at_disk_full_) {
     capacity_bytes = std::min(capacity_bytes, *used + ComputeReserveBytes(*used, *used) * 7 / 8);
   }
   capacity_bytes_ = capacity_bytes;
-  reserve_bytes_ = ComputeReserveBytes(capacity_bytes, used_bytes_);
+  // On a disk that another program has filled, a small store's reserve file must still give credit to records.
+  reserve_bytes_ = std::min(ComputeReserveBytes(capacity_bytes, used_bytes_),
+                            std::max(kMebibyte, (used_bytes_ + disk_available_bytes_) / 16));
   // Unlike the capacity, the end of the file system cannot be passed for the moment of a merge or a collection.
-  maintenance_bytes_ = std::min(std::max(reserve_bytes_, kMinMaintenanceBytes), used_bytes_ / 8);
-  if (free_bytes_ >= GetFloorBytes()) floor_index_bytes_ = round_start_index_bytes_ = state_.accepted_index_bytes;
-  free_bytes_ = static_cast<int64_t>(disk_available_bytes_ - maintenance_bytes_);
+  // A salvage writes the whole index again before it frees the damaged one.
+  maintenance_bytes_ = std::max(std::min(std::max(reserve_bytes_, kMinMaintenanceBytes), used_bytes_ / 8),
+                                state_.index.directory().file_bytes());
+  if (free_bytes_ >= GetFloorBytes()) round_start_index_bytes_ = state_.accepted_index_bytes;
+  // A store that has only its reserve file is full, however large that is.
+  const uint64_t surplus_bytes = SubtractOrZero(context.file_system.reserve_bytes(), GetMaxReserveFileBytes());
+  free_bytes_ = static_cast<int64_t>(disk_available_bytes_ - maintenance_bytes_ - surplus_bytes);
   if (capacity_bytes < disk.total_bytes) {
     free_bytes_ = std::min(free_bytes_, static_cast<int64_t>(capacity_bytes - used_bytes_));
   }
   free_bytes_ -= static_cast<int64_t>(state_.CountPendingIndexBytes());
   available_bytes_ = std::max<int64_t>(free_bytes_, 0);
   pause_level_ = std::max(pause_level_, ComputePauseLevel());
-  // The reserve file counts as available, so it must stay within the half of the reserve that no payload uses.
   state_.max_change_bytes = reserve_bytes_ / 8;
   // A compaction keeps one partly merged file of each input run, and all those must fit in the reserve.
   state_.index_file_bytes =
@@ -227,7 +222,7 @@ void SpaceMonitor::MeasureSpace() {
   }
   MeasureInodes(disk);
   state_.journal->set_segment_bytes(segment_bytes_);
-  GrowReserveFile(disk);
+  ResizeReserveFile(disk);
 }
 
 void SpaceMonitor::MeasureInodes(const DiskSpace& disk) {
@@ -243,18 +238,22 @@ void SpaceMonitor::MeasureInodes(const DiskSpace& disk) {
 
 void SpaceMonitor::UpdateSpaceState(TimePoint now) {
   // A quota does not show in the measurement, but only in failed writes.
-  const uint64_t no_space_count = state_.context.no_space_count;
-  if (std::exchange(measured_no_space_count_, no_space_count) != no_space_count) {
+  const ReservingFileSystem& file_system = state_.context.file_system;
+  const uint64_t no_space_count = file_system.no_space_count();
+  if (std::exchange(measured_no_space_count_, no_space_count) != no_space_count &&
+      SubtractOrZero(disk_available_bytes_, maintenance_bytes_ + state_.context.spare_segments.bytes()) >
+          2 * reserve_bytes_ + usage_.freeing_bytes) {
     no_space_end_time_ = now + kNoSpaceHoldTime;
   }
   const bool was_normal = space_state_ == SpaceState::kNormal;
   const bool uses_inode_reserve = available_inodes_ < reserve_inodes_ + (was_normal ? 0 : reserve_inodes_ / 8);
   const uint64_t hysteresis_bytes = was_normal ? 0 : reserve_bytes_ / 8;
-  const bool uses_reserve = available_bytes_ < reserve_bytes_ + hysteresis_bytes;
-  const bool will_have_space = HasGarbage() || usage_.freeing_bytes > reserve_bytes_ / 2;
-  // The write limit protects the reserve meanwhile. Only another program takes most of the maintenance reserve.
+  const bool uses_reserve = available_bytes_ <= reserve_bytes_ + hysteresis_bytes;
+  const bool will_have_space =
+      MayHaveUnknownGarbage(uses_reserve) || HasGarbage() || usage_.freeing_bytes > reserve_bytes_ / 2;
+  // The credits protect the reserve meanwhile. Only another program takes most of the maintenance reserve.
   const bool awaits_space = was_normal && will_have_space && disk_available_bytes_ >= maintenance_bytes_ / 2;
-  if ((IsReserveExhausted() && !awaits_space) || available_inodes_ < reserve_inodes_ / 2) {
+  if ((available_bytes_ < reserve_bytes_ / 2 && !awaits_space) || available_inodes_ < reserve_inodes_ / 2) {
     space_state_ = SpaceState::kExhausted;
   } else if ((uses_reserve && !awaits_space) || uses_inode_reserve || now < no_space_end_time_) {
     space_state_ = SpaceState::kFull;
@@ -266,6 +265,17 @@ void SpaceMonitor::UpdateSpaceState(TimePoint now) {
     spdlog::warn("store: full, with {} bytes and {} inodes available; the reserve is {} bytes and {} inodes",
                  available_bytes_, available_inodes_, reserve_bytes_, reserve_inodes_);
   }
+}
+
+bool SpaceMonitor::MayHaveUnknownGarbage(bool uses_reserve) {
+  const CacheTotals& totals = state_.totals;
+  if (!uses_reserve) {
+    counted_generation_.reset();
+  } else if (!counted_generation_) {
+    // The garbage collector requests the checkpoint of the active generation. That of the one before may be running.
+    counted_generation_ = totals.active_generation - (state_.has_unknown_predecessors ? 0 : 1);
+  }
+  return counted_generation_ > totals.committed_generation;
 }
 
 // Garbage collection frees this much for certain, because some segment then has its minimum share of garbage.
@@ -297,38 +307,42 @@ double SpaceMonitor::GetCollectionLag() const {
                   (0.25 - get_headroom_share(available_bytes_)) * 4);
 }
 
-// Spares take no part of the reserve, and an idle store needs none. A start must delete them all.
+// An idle store needs no spares, except for what the reserve file lacks. A start must delete them all.
 void SpaceMonitor::LimitSpareSegments() {
   StoreContext& context = state_.context;
+  const uint64_t lacking_bytes = SubtractOrZero(reserve_file_bytes_ * 3 / 4, context.file_system.reserve_bytes());
   const uint64_t free_bytes = SubtractOrZero(available_bytes_ + state_.removing_segment_bytes, reserve_bytes_);
   const uint64_t max_bytes = IsShortOfInodes() ? 0 : std::min(free_bytes, kMaxSpareSegmentBytes);
-  context.spare_segments.set_max_bytes(max_bytes);
-  useful_spare_segment_bytes_ =
-      std::min({kMaxSpareSeconds * bytes_per_second_, 2 * context.options.checkpoint_bytes, max_bytes});
+  context.spare_segments.set_max_bytes(std::max(max_bytes, lacking_bytes));
+  useful_spare_segment_bytes_ = std::max(
+      lacking_bytes, std::min({kMaxSpareSeconds * bytes_per_second_, 2 * context.options.checkpoint_bytes, max_bytes}));
 }
 
-// The reserve above is only a threshold. The file holds real space, for a disk that another program fills:
-// enough to collect one segment and to commit the checkpoint that deletes it. Empty files hold the inodes for that.
-void SpaceMonitor::GrowReserveFile(const DiskSpace& disk) {
+// On a disk that another program fills, the file is all that the store has: it is then full, and has all its other
+// credits. A small store holds less, but enough to collect one segment and to commit the checkpoint that deletes it.
+void SpaceMonitor::ResizeReserveFile(const DiskSpace& disk) {
   StoreContext& context = state_.context;
-  const uint64_t size = 2 * segment_bytes_ + 2 * std::min(state_.totals.change_index_bytes, state_.max_change_bytes);
-  if (growing_reserve_file_ || used_bytes_ == 0 || size * 3 / 4 < context.reserve_file_bytes ||
-      disk.available_bytes < size + reserve_bytes_ || disk.available_inodes < reserve_inodes_) {
-    return;
-  }
-  growing_reserve_file_ = true;
+  context.file_system.KeepBytes(maintenance_bytes_);
+  const uint64_t min_bytes = 2 * (segment_bytes_ + std::min(state_.totals.change_index_bytes, state_.max_change_bytes));
+  // The maintenance reserve is no part of a configured capacity.
+  const uint64_t size =
+      std::min(capacity_bytes_ < disk.total_bytes ? reserve_bytes_ * 3 / 4 : GetMaxReserveFileBytes(),
+               maintenance_bytes_ + ReservingFileSystem::kJournalBytes + min_bytes + used_bytes_ / 16);
+  reserve_file_bytes_ = size;
+  const uint64_t actual_size = context.file_system.reserve_bytes();
+  const bool grows = actual_size < size * 15 / 16 && disk.available_bytes > actual_size;
+  // A surplus is safer in the file while another program takes all free space.
+  const bool shrinks = actual_size > std::min(2 * size, GetMaxReserveFileBytes() + reserve_bytes_ / 8) &&
+                       disk.available_bytes > actual_size + reserve_bytes_ / 8;
+  if (is_resizing_reserve_file_ || used_bytes_ == 0 || !(grows || shrinks)) return;
+  is_resizing_reserve_file_ = true;
   context.RunInBackground(
-      context.maintenance,
-      [&context, size] {
-        for (size_t number = 0; number < kInodeReserveFileCount; ++number) {
-          std::ignore = context.file_system.CreateFile(context.layout.GetInodeReservePath(number));
-        }
-        const auto file = context.file_system.CreateFile(context.layout.reserve());
-        const bool allocated = file.ok() && context.file_system.Allocate(**file, size).ok();
-        if (allocated) context.reserve_file_bytes = size;
-        return allocated;
+      context.remover,
+      [&context, size, holds_inodes = disk.available_inodes >= reserve_inodes_] {
+        context.file_system.ResizeReserve(size, holds_inodes);
+        return true;
       },
-      [this](bool /*allocated*/) { growing_reserve_file_ = false; });
+      [this](bool /*is_done*/) { is_resizing_reserve_file_ = false; });
 }
 
 }  // namespace kaskade

@@ -8,8 +8,8 @@
 
 namespace kaskade {
 
-// Derives the space state, the reserve and the segment size from the capacity and the use of bytes and inodes, keeps
-// the reserve files, and limits the spare segments. Both count as available space, like the spare pages of packs.
+// The store's allocator: divides the free bytes into the credits of the uses, sizes the reserve file and the segments,
+// and limits the spare segments. Those files count as available space, like the spare pages of packs.
 class SpaceMonitor {
  public:
   struct Usage {
@@ -30,13 +30,12 @@ class SpaceMonitor {
   bool AdmitFile();
 
   SpaceState state() const { return space_state_; }
-  WriteLimit GetWriteLimit() const;
+  // See Store::GetCredit.
+  uint64_t GetCredit(SpaceUse use) const;
   // Whether so little is free that puts are limited, and deletes run only as fast as their space comes back.
   bool IsBelowFloor() const { return GetFreeBytes() < GetFloorBytes(); }
   // Whether the store is paused for lack of space, or has just been.
   bool AreDeletesWaiting(TimePoint now) const;
-  bool NeedsTombstonePurge() const;
-  bool IsReserveExhausted() const { return available_bytes_ < reserve_bytes_ / 2; }
   // Whether space should be freed even at a high cost.
   bool IsShort() const { return available_bytes_ < 2 * reserve_bytes_ || IsShortOfInodes(); }
   bool IsShortOfInodes() const { return available_inodes_ < 2 * reserve_inodes_; }
@@ -52,9 +51,9 @@ class SpaceMonitor {
   uint64_t used_bytes() const { return used_bytes_; }
   // Without the maintenance reserve, and without what the accepted records will add to the index.
   uint64_t available_bytes() const { return available_bytes_; }
-  // What the file system can still take, the reserve file included and whatever the configured capacity.
+  // What the file system can still take from background work, the reserve file included and whatever the configured
+  // capacity.
   uint64_t GetDiskAvailableBytes() const;
-  UncommittedLimits GetUncommittedLimits() const;
   // Garbage that is not worth collecting unless space is short, however little is live.
   uint64_t GetToleratedGarbageBytes() const;
   uint64_t reserve_bytes() const { return reserve_bytes_; }
@@ -74,16 +73,19 @@ class SpaceMonitor {
   // `available_bytes` at this moment. Negative if the maintenance reserve is in use or the capacity is exceeded.
   int64_t GetFreeBytes() const;
   int64_t GetFloorBytes() const { return static_cast<int64_t>(reserve_bytes_ / 4); }
+  uint64_t GetMaxReserveFileBytes() const { return maintenance_bytes_ + reserve_bytes_ * 3 / 4; }
   // Returns the free bytes at which the writes that start now must wait for the background work.
   int64_t ComputePauseLevel() const;
   void MeasureWriteRate(TimePoint now);
   void MeasureSpace();
   void MeasureInodes(const DiskSpace& disk);
   void UpdateSpaceState(TimePoint now);
+  // Whether deletes may have left garbage that only a checkpoint finds, since the store came to use its reserve.
+  bool MayHaveUnknownGarbage(bool uses_reserve);
   bool HasGarbage() const;
   void MeasureHeadroom(TimePoint now);
   void LimitSpareSegments();
-  void GrowReserveFile(const DiskSpace& disk);
+  void ResizeReserveFile(const DiskSpace& disk);
 
   StoreState& state_;
   const std::function<Usage()> get_usage_;
@@ -97,7 +99,9 @@ class SpaceMonitor {
   uint64_t measured_segment_bytes_ = 0;              // SegmentTable::written_bytes.
   uint64_t measured_index_bytes_ = 0;                // StoreState::accepted_index_bytes.
   std::optional<uint64_t> used_bytes_at_disk_full_;  // Set while FaultSwitches::disk_full is.
-  bool growing_reserve_file_ = false;
+  bool is_resizing_reserve_file_ = false;
+  uint64_t reserve_file_bytes_ = 0;               // Its intended size.
+  std::optional<Generation> counted_generation_;  // See MayHaveUnknownGarbage.
   uint64_t useful_spare_segment_bytes_ = 0;
   std::optional<WriteSample> rate_start_;
   uint64_t bytes_per_second_ = 0;    // Written to segments.
@@ -113,7 +117,6 @@ class SpaceMonitor {
   int64_t pause_level_ = std::numeric_limits<int64_t>::min();  // With fewer free bytes the store is paused.
   std::optional<TimePoint> idle_time_;    // Since when the store is paused without background work.
   uint64_t round_start_index_bytes_ = 0;  // StoreState::accepted_index_bytes at the floor or when a pause ended.
-  uint64_t floor_index_bytes_ = 0;        // StoreState::accepted_index_bytes at the floor.
   std::optional<TimePoint> pause_time_;   // When the store was last seen paused.
   uint64_t reserve_bytes_ = 0;
   uint64_t maintenance_bytes_ = 0;

@@ -145,6 +145,11 @@ class SmallFileSystem : public FileSystem {
     return MakeError(StatusCode::kNoSpace, "injected ENOSPC");
   }
 
+  Status Allocate(const File& file, uint64_t size) override {
+    if (size <= file.GetSize() + ComputeSpace(total_bytes).available_bytes) return FileSystem::Allocate(file, size);
+    return MakeError(StatusCode::kNoSpace, "injected ENOSPC");
+  }
+
   DiskSpace GetSpace(const std::filesystem::path& /*path*/) override {
     return ComputeSpace(hides_failures ? uint64_t{1} << 40 : total_bytes.load());
   }
@@ -166,10 +171,82 @@ TEST_F(SpaceTest, ReserveFileServesDeletesWhenAnotherProgramFillsDisk) {
   for (uint64_t key = 0; key < 800; ++key) Put(key);
   ASSERT_TRUE(store_.WaitUntil([&] { return std::filesystem::exists(GetLayout().reserve()); }));
   file_system->total_bytes = CountFileBytes(options_.directory);
-  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kExhausted; }));
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() != SpaceState::kNormal; }));
   ExpectDeletesToFreeSpace(800);
   EXPECT_GT(file_system->failure_count, 0);
 }
+
+// The other program takes all free space before half of the store's allocations, also before those that it repeats.
+class ContendedFileSystem : public SmallFileSystem {
+ public:
+  ContendedFileSystem(const std::filesystem::path& directory, uint64_t seed)
+      : SmallFileSystem(directory), random_(seed) {}
+
+  Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
+    const std::lock_guard lock(mutex_);
+    TakeFreeSpace();
+    const uint64_t size = file.GetSize();
+    uint64_t end = offset;
+    for (const std::string_view part : parts) end += part.size();
+    end = std::max(end, size);
+    // A file keeps the rest of its last block.
+    const uint64_t new_block_bytes = ((end + 4095) / 4096 - (size + 4095) / 4096) * 4096;
+    if (new_block_bytes > GetSpace({}).available_bytes) return MakeError(StatusCode::kNoSpace, "injected ENOSPC");
+    total_bytes += end - size - new_block_bytes;
+    return FileSystem::Write(file, offset, parts);
+  }
+
+  Status Allocate(const File& file, uint64_t size) override {
+    const std::lock_guard lock(mutex_);
+    TakeFreeSpace();
+    return SmallFileSystem::Allocate(file, size);
+  }
+
+  std::atomic<bool> is_contended = false;
+
+ private:
+  void TakeFreeSpace() {
+    if (is_contended && random_() % 2 == 0) total_bytes -= GetSpace({}).available_bytes;
+  }
+
+  std::mutex mutex_;
+  std::mt19937_64 random_;
+};
+
+class ContendedDiskTest : public SpaceTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(ContendedDiskTest, EveryDeleteWithCreditAndLaterNoopsBecomeDurable) {
+  constexpr uint64_t kKeyCount = 1500;
+  constexpr uint64_t kMinDeleteCount = 100;
+  const auto file_system = std::make_shared<ContendedFileSystem>(options_.directory, GetParam());
+  options_.file_system = file_system;
+  Reopen();
+  for (uint64_t key = 0; key < kKeyCount; ++key) Put(key);
+  const auto has_reserve = [&] {
+    const Result<uint64_t> size = GetFileSize(GetLayout().reserve());
+    return size.ok() && *size > (1 << 20);
+  };
+  ASSERT_TRUE(store_.WaitUntil(has_reserve));
+  file_system->total_bytes = CountFileBytes(options_.directory);
+  file_system->is_contended = true;
+  const auto sync = [&] {
+    return store_.WaitUntil([&, sequence = store_->RequestSync()] { return store_->GetDurableSequence() >= sequence; });
+  };
+  uint64_t key = 0;
+  for (; key < kKeyCount && (store_->HasCredit(SpaceUse::kDelete) || key < kMinDeleteCount); ++key) {
+    ASSERT_TRUE(store_.WaitUntil([&] { return store_->HasCredit(SpaceUse::kDelete); })) << key;
+    Delete(key * 7 % kKeyCount);
+    ASSERT_TRUE(key % 8 != 0 || sync()) << key;
+  }
+  for (int count = 0; count < 20; ++count) {
+    store_.AppendAndApply(0, LogEntry{.record = {.position = {1, ++last_index_}}});
+    ASSERT_TRUE(sync());
+  }
+  Reopen();
+  EXPECT_EQ(store_->ScanByKey(0, "", "", kKeyCount).size(), kKeyCount - key);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ContendedDiskTest, testing::Values(1, 2, 3));
 
 // A disk with many bytes and few inodes.
 class FewInodesFileSystem : public FileSystem {
@@ -291,7 +368,7 @@ TEST_F(SmallDiskTest, SurvivesRealEnospc) {
     EXPECT_EQ(store_.StoreBlob(0, {1, 1}, MakePayload(1, 4 << 20)).code(), StatusCode::kNoSpace);
     FillDisk();
     if (restarts) Reopen();
-    EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kExhausted; }));
+    EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() != SpaceState::kNormal; }));
     ExpectDeletesToFreeSpace(2000);
   };
   EXPECT_EXIT(RunOnSmallDisk([&] { run_test(false); }), testing::ExitedWithCode(0), "");
@@ -391,13 +468,13 @@ TEST_F(SpaceTest, StoreIsPausedWhileItsDiskTakesNothing) {
   options_.file_system = file_system;
   Reopen();
   file_system->total_bytes = 0;
-  for (uint64_t key = 0; store_->GetWriteLimit() != WriteLimit::kPaused; ++key) {
+  for (uint64_t key = 0; store_->HasCredit(SpaceUse::kDelete); ++key) {
     ASSERT_LT(key, 10 * options_.checkpoint_records);
     Delete(key);
     store_.Poll();
   }
   file_system->total_bytes = 64 << 20;
-  EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetWriteLimit() == WriteLimit::kNone; }));
+  EXPECT_TRUE(store_.WaitUntil([&] { return store_->HasCredit(SpaceUse::kRecord); }));
 }
 
 TEST_F(SpaceTest, StartJournalsNothingForUnpublishedBlobs) {

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+
+#include "store/journal/spare_segments.h"
+
+namespace kaskade {
+
+// Owns the reserve file, whose blocks no other program can take, and pays from it for the changes that find the file
+// system full. Each retry frees only the blocks that its write lacks, so a program that takes all free space gains at
+// most those. What the store frees goes back to the reserve file first (journal/space-credits.md). Thread-safe.
+class ReservingFileSystem final : public FileSystem {
+ public:
+  // The end of the reserve file, which only the journal may use, for the deletes that have credit and for no-ops.
+  static constexpr uint64_t kJournalBytes = uint64_t{128} << 10;
+
+  // `spares` may still be under construction. Their blocks are used before those of the reserve file.
+  ReservingFileSystem(FileSystem& base, const Layout& layout, SpareSegments& spares);
+
+  Result<std::shared_ptr<File>> CreateFile(const std::filesystem::path& path) override;
+  Status CreateDirectory(const std::filesystem::path& path) override;
+  Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override;
+  Status Rename(const std::filesystem::path& from, const std::filesystem::path& to) override;
+  Status Remove(const std::filesystem::path& path) override;
+  // The reserve file counts as available.
+  DiskSpace GetSpace(const std::filesystem::path& path) override;
+  Status Resize(const File& file, uint64_t size) override { return base_.Resize(file, size); }
+  Status Allocate(const File& file, uint64_t size) override { return base_.Allocate(file, size); }
+  Status Deallocate(const File& file, uint64_t offset, uint64_t size) override {
+    return base_.Deallocate(file, offset, size);
+  }
+  Status Sync(const File& file) override { return base_.Sync(file); }
+  Status SyncDirectory(const std::filesystem::path& path) override { return base_.SyncDirectory(path); }
+
+  // Moves the size of the reserve file toward `size`, as far as the file system has space. With `holds_inodes`, also
+  // creates the empty files that reserve inodes.
+  void ResizeReserve(uint64_t size, bool holds_inodes);
+
+  // None of these waits for the disk.
+  uint64_t reserve_bytes() const { return reserve_bytes_; }
+  // The number of changes that have found the file system full, whether or not the reserve has paid for them.
+  uint64_t no_space_count() const { return no_space_count_; }
+  // From now on blobs leave `maintenance_bytes` of the reserve file, and all but the journal leave kJournalBytes. The
+  // start of a store may use all of it.
+  void KeepBytes(uint64_t maintenance_bytes) { blob_kept_bytes_ = std::max(maintenance_bytes, kJournalBytes); }
+
+ private:
+  // Repeats `create`, which adds the directory entry `path`, while the reserve has an inode or a block for it.
+  Status CreateEntry(const std::filesystem::path& path, const std::function<Status()>& create);
+  // Returns the part of the reserve file that changes of `path` must leave.
+  uint64_t GetKeptBytes(const std::filesystem::path& path) const;
+  // Frees up to `bytes`, and returns whether it has freed any.
+  bool ReleaseBytes(uint64_t bytes, uint64_t kept_bytes);
+  bool ReleaseInode();
+  // Requires: `mutex_` is held, and `reserve_file_` is open.
+  void GrowReserve(uint64_t size);
+
+  FileSystem& base_;
+  const Layout& layout_;
+  SpareSegments& spares_;
+  std::atomic<uint64_t> reserve_bytes_ = 0;
+  std::atomic<uint64_t> released_bytes_ = 0;  // That the reserve file has yet to get back.
+  std::atomic<uint64_t> blob_kept_bytes_ = 0;
+  std::atomic<uint64_t> no_space_count_ = 0;
+  std::mutex mutex_;
+  std::shared_ptr<File> reserve_file_;
+};
+
+}  // namespace kaskade
