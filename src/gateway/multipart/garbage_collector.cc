@@ -4,10 +4,13 @@
 
 #include "base/instrumentation.h"
 #include "gateway/multipart/upload_records.h"
+#include "gateway/runtime/task_group.h"
 
 namespace kaskade::gateway {
 namespace {
 
+// A part in an unavailable group must not hold up the collection of other objects for long.
+constexpr Duration kDataDeleteTimeout = 5s;
 constexpr size_t kDeletesPerBatch = 1 + kMaxSideRecordCount;
 
 Batch MakeDeletes(std::span<const ObjectInfo> records) {
@@ -16,12 +19,18 @@ Batch MakeDeletes(std::span<const ObjectInfo> records) {
   return batch;
 }
 
-Task<> DeleteData(Storage& storage, const UploadKeys& keys, std::span<const ObjectInfo> records) {
+// Returns false if some data may remain.
+Task<bool> DeleteData(Storage& storage, const UploadKeys& keys, std::span<const ObjectInfo> records) {
+  bool has_failed = false;
   const auto delete_data = [&](size_t index) -> Task<> {
     const std::optional<PartRecord> part = FindPartRecord(records[index]);
-    if (part) co_await storage.Delete(keys.GetDataKey(part->data_id));
+    if (!part || has_failed) co_return;
+    const std::optional<bool> reply =
+        co_await RunWithTimeout(storage, storage.Delete(keys.GetDataKey(part->data_id)), kDataDeleteTimeout);
+    has_failed = has_failed || !reply;
   };
   co_await RunConcurrently(storage.GetExecutor(), records.size(), delete_data);
+  co_return !has_failed;
 }
 
 Task<> DeleteRecords(Storage& storage, std::span<const ObjectInfo> records) {
@@ -68,7 +77,13 @@ Task<> CollectGarbage(Storage& storage, ObjectInfo garbage) {
     used_parts ? RemoveUsedParts(*used_parts, records) : records.clear();
   }
   if (KASKADE_PLANTED_BUG("s3_records_deleted_before_data")) co_await DeleteRecords(storage, records);
-  co_await DeleteData(storage, keys, records);
+  const bool is_data_deleted = co_await DeleteData(storage, keys, records);
+  if (!is_data_deleted) {
+    KASKADE_COVER("s3_garbage_is_queued_again");
+    if (KASKADE_PLANTED_BUG("s3_failed_collection_is_forgotten")) co_return;
+    co_await storage.Put(garbage.key, Bytes(), AddReclaimEntry(garbage.metadata), RequireVersion(garbage.version));
+    co_return;
+  }
   const size_t last_count = std::min(records.size(), kMaxSideRecordCount);
   co_await DeleteRecords(storage, std::span(records).subspan(last_count));
   Batch batch = MakeDeletes(std::span(records).first(last_count));
@@ -89,8 +104,8 @@ Task<> DeleteDiscardedParts(Storage& storage, UploadKeys keys) {
 }
 
 Task<> DeleteParts(Storage& storage, const UploadKeys& keys, std::span<const ObjectInfo> records) {
-  co_await DeleteData(storage, keys, records);
-  co_await DeleteRecords(storage, records);
+  const bool is_data_deleted = co_await DeleteData(storage, keys, records);
+  if (is_data_deleted) co_await DeleteRecords(storage, records);
 }
 
 }  // namespace kaskade::gateway

@@ -18,8 +18,8 @@ inline constexpr size_t kUploadActionCost = 4;
 // Returns the rules that run CollectGarbage and ExpireUpload.
 std::vector<DelayedRule> MakeUploadRules(Storage& storage, Duration reader_grace_period, Duration upload_lifetime);
 
-// Deletes what `garbage`, a record at kGarbagePrefix, names, and then that version of it. Requires: it is older than
-// the reader grace period.
+// Deletes what `garbage`, a record at kGarbagePrefix, names, and then that version of it. If a part cannot be deleted,
+// it writes the record again, which queues it behind the others. Requires: it is older than the reader grace period.
 Task<> CollectGarbage(Storage& storage, ObjectInfo garbage);
 
 // Aborts the upload of `open_upload`, a record at kOpenUploadPrefix, unless that has been written since.
@@ -29,7 +29,8 @@ Task<> ExpireUpload(Storage& storage, ObjectInfo open_upload);
 // data, so they are left to CollectGarbage.
 Task<> DeleteDiscardedParts(Storage& storage, UploadKeys keys);
 
-// Deletes the data that `records`, which are at kPartRecordPrefix and of one upload, name, and then the records.
+// Deletes the data that `records`, which are at kPartRecordPrefix and of one upload, name, and then the records. They
+// stay if some data cannot be deleted.
 Task<> DeleteParts(Storage& storage, const UploadKeys& keys, std::span<const ObjectInfo> records);
 
 }  // namespace kaskade::gateway

@@ -75,6 +75,19 @@ TEST_F(GarbageCollectorTest, RacingCollectorsLeaveNoRecord) {
   });
 }
 
+TEST_F(GarbageCollectorTest, GarbageWithAnUnavailablePartIsQueuedAgain) {
+  CompleteUpload();
+  client_.Run(cluster_.second.Sweep(1));
+  client_.Run(cluster_.first.Delete());
+  const ObjectInfo garbage = client_.objects.at(cluster_.GetKeys(kGarbagePrefix).at(0)).info;
+  client_.is_unavailable = [unavailable_key = GetParts().at(0)](const auto& key) { return key == unavailable_key; };
+  client_.Run(CollectGarbage(cluster_.second.storage, garbage));
+  EXPECT_GT(client_.objects.at(garbage.key).info.version, garbage.version);
+  client_.is_unavailable = [](const auto& /*key*/) { return false; };
+  client_.Run(cluster_.second.Sweep(1));
+  EXPECT_THAT(cluster_.GetDataKeys(), IsEmpty());
+}
+
 TEST_F(GarbageCollectorTest, RecordOfUnusedPartsThatLostItsMetadataDeletesNoPart) {
   CompleteUpload();
   client_.objects.at(cluster_.GetKeys(kGarbagePrefix).at(0)).info.metadata.clear();
