@@ -82,6 +82,9 @@ class Upload {
   virtual ~Upload() = default;
   // Appends `data`. `done` runs when the upload has room for more.
   virtual void Write(Bytes data, Callback<Status> done) = 0;
+  // Optional. Ends the input, and has the nodes store it, so that Finish takes only the time of a small put. Finish
+  // must follow within seconds, or it may fail with kUnavailable.
+  virtual void Prepare(Callback<Status> done) = 0;
   // Makes the object visible, atomically.
   virtual void Finish(PutOptions options, Callback<Result<Version>> done) = 0;
 };

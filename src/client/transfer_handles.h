@@ -49,6 +49,9 @@ class UploadHandle final : public Upload {
   void Write(Bytes data, Callback<Status> done) override {
     handle_.Update([&](UploadOperation& upload) { upload.Write(std::move(data), std::move(done)); });
   }
+  void Prepare(Callback<Status> done) override {
+    handle_.Update([&](UploadOperation& upload) { upload.Prepare(std::move(done)); });
+  }
   void Finish(PutOptions options, Callback<Result<Version>> done) override {
     handle_.Update([&](UploadOperation& upload) { upload.Finish(options, std::move(done)); });
   }

@@ -180,6 +180,14 @@ Task<> Storage::WriteChunk(Upload& upload, Bytes data) {
   RecordProgress(scope);
 }
 
+Task<> Storage::PrepareUpload(Upload& upload) {
+  RequestScope* scope = co_await CurrentScope();
+  const RequestScope::PayloadTransfer transfer(scope);
+  Completion<Status> preparation(executor_, [&](auto done) { upload.Prepare(std::move(done)); });
+  const Status status = co_await preparation;
+  if (!status.ok()) ThrowError(status);
+}
+
 Task<WriteResult> Storage::FinishUpload(Upload& upload, Metadata metadata, Batch batch) {
   Completion<Result<Version>> finish(executor_, [&](auto done) {
     upload.Finish({std::move(metadata), Condition(), std::move(batch)}, std::move(done));

@@ -82,6 +82,7 @@ class Storage {
 
   std::shared_ptr<Upload> StartUpload(std::string key) { return client_.StartUpload(std::move(key)); }
   Task<> WriteChunk(Upload& upload, Bytes data);
+  Task<> PrepareUpload(Upload& upload);
   Task<WriteResult> FinishUpload(Upload& upload, Metadata metadata, Batch batch);
 
   Task<> SleepUntil(std::chrono::steady_clock::time_point time);

@@ -57,7 +57,8 @@ class Uploader:
         return self.send_request("part", "PUT", f"{target}&partNumber={number}", bytes(size))
 
     def complete_upload(self, target: str, etags: list[str]) -> None:
-        parts = (f"<Part><PartNumber>{index + 1}</PartNumber><ETag>{etag}</ETag></Part>" for index, etag in enumerate(etags))
+        element = "<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>"
+        parts = (element.format(number, etag) for number, etag in enumerate(etags, 1))
         document = f"<CompleteMultipartUpload>{''.join(parts)}</CompleteMultipartUpload>"
         self.send_request("complete", "POST", target, document.encode())
 

@@ -95,6 +95,11 @@ class ThreadedUpload final : public Upload {
     });
   }
 
+  void Prepare(Callback<Status> done) override {
+    proxy_.Forward(std::move(done),
+                   [](Upload& upload, Callback<Status> forwarded) { upload.Prepare(std::move(forwarded)); });
+  }
+
   void Finish(PutOptions options, Callback<Result<Version>> done) override {
     proxy_.Forward(std::move(done),
                    [options = std::move(options)](Upload& upload, Callback<Result<Version>> forwarded) mutable {

@@ -46,6 +46,32 @@ TEST_P(UploadTest, StreamsAnySplitOfAnySize) {
   }
 }
 
+TEST_P(UploadTest, PrepareStagesEverythingButOnlyFinishWrites) {
+  for (const size_t size : {kInlineLimit, kInlineLimit + 1, kChunkSize}) {
+    staged_.clear();
+    const std::string payload = MakePayload(size);
+    const std::shared_ptr<Upload> upload = client_->StartUpload("key");
+    std::optional<Status> status;
+    upload->Write(Bytes::Copy(payload), StoreIn(status));
+    while (!status) StageChunks();
+    status.reset();
+    upload->Prepare(StoreIn(status));
+    while (!status) StageChunks();
+    ASSERT_TRUE(status->ok());
+    EXPECT_EQ(staged_[2], size <= kInlineLimit ? "" : payload);
+    AdvanceTime(1s);
+    EXPECT_THAT(TakeRequests<WriteRequest>(), IsEmpty());
+
+    result_.reset();
+    upload->Finish({}, StoreIn(result_));
+    EXPECT_THAT(TakeRequests<StageRequest>(), IsEmpty());
+    const WriteRequest write = StageUntilWrite();
+    EXPECT_EQ(write.digest, (BlobDigest{size, ComputeCrc32c(payload)}));
+    Deliver(0, WriteReply{.header = MakeHeader(write.header.tag)});
+    EXPECT_TRUE(result_.value().ok());
+  }
+}
+
 TEST_P(UploadTest, WriteOfUnknownOutcomeWaitsForAHolderThatIsDown) {
   StartPut();
   Deliver(0, WriteReply{.header = MakeHeader(StageUntilWrite().header.tag, ReplyCode::kInterrupted)});

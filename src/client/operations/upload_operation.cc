@@ -29,8 +29,8 @@ UploadOperation::UploadOperation(ClientContext& context, std::string key, bool i
 
 void UploadOperation::Write(Bytes data, Callback<Status> done) {
   if (request_ || write_done_) {
-    return context_.DeferCallback(std::move(done),
-                                  Status(StatusCode::kInvalidArgument, "Write after Finish or during another Write"));
+    return context_.DeferCallback(std::move(done), Status(StatusCode::kInvalidArgument,
+                                                          "Write after the end of the input, or during another call"));
   }
   write_done_ = std::move(done);
   if (error_.ok()) error_ = ValidateObjectSize(digest_.size + data.size());
@@ -41,20 +41,34 @@ void UploadOperation::Write(Bytes data, Callback<Status> done) {
   deadline_ = context_.ComputeDeadline();
 }
 
+void UploadOperation::Prepare(Callback<Status> done) {
+  if (request_ || write_done_) {
+    return context_.DeferCallback(
+        std::move(done),
+        Status(StatusCode::kInvalidArgument, "Prepare after the end of the input, or during another call"));
+  }
+  write_done_ = std::move(done);
+  if (!error_.ok()) return ReportError(error_);
+  request_.emplace();
+  progress_time_ = context_.clock.now;
+  deadline_ = context_.ComputeDeadline();
+}
+
 void UploadOperation::Finish(const PutOptions& options, Callback<Result<Version>> done) {
-  if (request_ || finish_done_) {
+  if (is_finishing_) {
     return context_.DeferCallback(std::move(done), Status(StatusCode::kInvalidArgument, "Finish was already called"));
   }
   finish_done_ = std::move(done);
   Result<WriteRequest> request = MakeWriteRequest(EntryKind::kPut, key_, options);
   if (!error_.ok() || !request.ok()) return ReportError(error_.ok() ? request.status() : error_);
   request_ = *std::move(request);
+  is_finishing_ = true;
   progress_time_ = context_.clock.now;
   deadline_ = context_.ComputeDeadline();
 }
 
 void UploadOperation::Abandon() {
-  if (!request_) ReportError({StatusCode::kCancelled, "the upload was abandoned"});
+  if (!is_finishing_) ReportError({StatusCode::kCancelled, "the upload was abandoned"});
 }
 
 void UploadOperation::ReportError(const Status& error) {
@@ -62,6 +76,7 @@ void UploadOperation::ReportError(const Status& error) {
   Stop();
   error_ = error;
   request_.reset();
+  is_finishing_ = false;
   pending_.clear();
   window_.clear();
   leases_.clear();
@@ -97,12 +112,14 @@ void UploadOperation::Advance() {
     QueryIdleHolders();
     ReplaceFailedPrimary();
   }
-  if (write_done_ && (!is_blob || GetPendingSize() <= context_.options.chunk_size)) {
+  const bool are_holders_complete = !holders_.empty() && std::ranges::all_of(holders_, &Holder::complete);
+  const bool is_staged = request_ && (!is_blob || (are_holders_complete && !IsAwaitingSecondHolder()));
+  const bool has_room = !is_blob || GetPendingSize() <= context_.options.chunk_size;
+  if (write_done_ && (request_ && !is_finishing_ ? is_staged : has_room)) {
     context_.DeferCallback(std::exchange(write_done_, nullptr), Status());
   }
-  const bool is_staged = !holders_.empty() && std::ranges::all_of(holders_, &Holder::complete);
-  if (request_ && (!is_blob || (is_staged && !IsAwaitingSecondHolder()))) return StartWrite();
-  if (write_done_ || request_) {
+  if (is_finishing_ && is_staged) return StartWrite();
+  if (write_done_ || is_finishing_) {
     if (!ticket_.IsQueued()) RefreshMapIfStuck(progress_time_);
   } else {
     deadline_ = kNever;  // It is the caller's turn.
@@ -262,12 +279,12 @@ bool UploadOperation::IsAwaitingSecondHolder() {
   if (is_replayable_ || accepts_one_holder_ || KASKADE_PLANTED_BUG("client_trusts_one_holder")) return false;
   KASKADE_COVER("client_upload_awaits_second_holder");
   accepts_one_holder_ =
-      (write_done_ || request_) && IsDue(progress_time_ + Duration(context_.options.client.timeout) / 2);
+      (write_done_ || is_finishing_) && IsDue(progress_time_ + Duration(context_.options.client.timeout) / 2);
   return !accepts_one_holder_;
 }
 
 bool UploadOperation::LacksSpace() {
-  return has_no_space_reply_ && (write_done_ || request_) &&
+  return has_no_space_reply_ && (write_done_ || is_finishing_) &&
          std::ranges::count(holders_, false, &Holder::is_full) < 2 &&
          IsDue(progress_time_ + context_.options.refusal_timeout);
 }

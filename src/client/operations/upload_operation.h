@@ -26,6 +26,7 @@ class UploadOperation final : public TransferOperation {
 
   // As in `Upload`. The caller must then advance the operation.
   void Write(Bytes data, Callback<Status> done);
+  void Prepare(Callback<Status> done);
   void Finish(const PutOptions& options, Callback<Result<Version>> done);
   // Stops the upload unless Finish was called.
   void Abandon();
@@ -148,9 +149,10 @@ class UploadOperation final : public TransferOperation {
   RequestId blob_;
   bool is_replayable_;
   Status error_;
-  Callback<Status> write_done_;
+  Callback<Status> write_done_;  // Of Write or Prepare.
   Callback<Result<Version>> finish_done_;
-  std::optional<WriteRequest> request_;  // Set by Finish.
+  std::optional<WriteRequest> request_;  // Set once the input has ended. Only Finish fills it in.
+  bool is_finishing_ = false;
 
   std::deque<Bytes> pending_;       // Input that is not yet cut into chunks.
   BlobDigest digest_;               // The size of all input, and the checksum of the chunks so far.

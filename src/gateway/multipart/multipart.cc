@@ -52,6 +52,13 @@ Task<UploadTarget> MultipartStore::FindTarget(const ObjectName& name, std::strin
   co_return target;
 }
 
+Task<UploadTarget> MultipartStore::GuessTarget(const ObjectName& name, std::string upload_id) {
+  if (!IsValidUploadId(upload_id)) co_return co_await FindTarget(name, std::move(upload_id));  // It throws.
+  const Bucket bucket = co_await buckets_.GetCached(name.bucket);
+  UploadTarget target{UploadKeys::Make(bucket, name.key, std::move(upload_id)), name.key, std::nullopt, bucket};
+  co_return target;
+}
+
 Task<std::optional<OpenUpload>> MultipartStore::FindOpen(const UploadTarget& target) {
   const std::optional<ObjectInfo> info = co_await storage_.Head(target.GetOpenKey());
   if (!info) co_return std::nullopt;
@@ -60,19 +67,25 @@ Task<std::optional<OpenUpload>> MultipartStore::FindOpen(const UploadTarget& tar
 }
 
 Task<bool> MultipartStore::IsStillOpen(const OpenUpload& upload) {
-  bool bucket_exists = false;
-  bool is_open = false;
-  const auto check_record = [&](size_t index) -> Task<> {
-    if (index == 0) {
-      bucket_exists = co_await buckets_.Exists(upload.keys.bucket);
-    } else {
-      const std::optional<ObjectInfo> info = co_await storage_.Head(upload.GetOpenKey());
-      is_open = info.has_value();
-    }
+  bool is_bucket_current = false;
+  const auto check_bucket = [&]() -> Task<> {
+    const ObjectName name{upload.bucket.name, upload.object_key};
+    const Bucket current = co_await buckets_.GetCurrentForObject(name);
+    is_bucket_current = current.id == upload.bucket.id;
   };
-  co_await RunConcurrently(storage_.GetExecutor(), 2, check_record);
-  if (!bucket_exists) ThrowNoSuchBucket(upload.keys.bucket.name);
+  bool is_open = false;
+  const auto read_record = [&]() -> Task<> {
+    const std::optional<ObjectInfo> info = co_await storage_.Head(upload.GetOpenKey());
+    is_open = info.has_value();
+  };
+  co_await RunBoth(storage_.GetExecutor(), check_bucket(), read_record());
+  if (!is_bucket_current) ThrowNoSuchUpload();  // Its bucket has been deleted and created again.
   co_return is_open;
+}
+
+Task<> MultipartStore::CheckStillOpen(const OpenUpload& upload) {
+  const bool is_open = co_await IsStillOpen(upload);
+  if (!is_open) co_await RefuseEndedUpload(upload);
 }
 
 Task<std::optional<ObjectRecord>> MultipartStore::FindResult(const UploadTarget& target) {
@@ -97,25 +110,39 @@ Task<OpenUpload> MultipartStore::GetOpen(const ObjectName& name, std::string upl
   co_return std::move(upload.value());
 }
 
-Task<WrittenContent> MultipartStore::WritePart(const OpenUpload& upload, uint32_t number, const ContentSource& source) {
-  PartRecord part{number, storage_.GetExecutor().GenerateRandomHex(kDataIdSize / 2)};
-  const std::string data_key = upload.keys.GetDataKey(part.data_id);
-  ContentWriter writer(storage_, data_key);
-  const auto write_attempt = [&]() -> Task<> {
-    if (KASKADE_PLANTED_BUG("s3_data_without_attempt")) co_return;
-    const SideRecord attempt = MakeAttemptRecord(upload.keys, part.data_id);
-    const WriteResult result = co_await storage_.PutBatch(attempt.key, Bytes(), attempt.metadata, RequireOpen(upload));
-    if (!result.version) co_await RefuseEndedUpload(upload);
-  };
-  const auto receive_data = [&]() -> Task<> {
-    part.content = co_await writer.Receive(source);
-    const bool is_open = co_await IsStillOpen(upload);  // The transfer may have taken long.
-    if (!is_open) co_await RefuseEndedUpload(upload);
-  };
-  const auto run_step = [&](size_t index) { return index == 0 ? write_attempt() : receive_data(); };
-  co_await RunConcurrently(storage_.GetExecutor(), 2, run_step);
+Task<bool> MultipartStore::WriteAttempt(const UploadTarget& target, const std::string& data_id) {
+  if (KASKADE_PLANTED_BUG("s3_data_without_attempt")) co_return true;
+  const SideRecord attempt = MakeAttemptRecord(target.keys, data_id);
+  const WriteResult result = co_await storage_.PutBatch(attempt.key, Bytes(), attempt.metadata, RequireOpen(target));
+  co_return result.version.has_value();
+}
 
-  co_await writer.Commit(Metadata(), Batch());
+// The attempt must be committed before the data. Its write overlaps all other steps before that.
+Task<WrittenContent> MultipartStore::WritePart(const ObjectName& name, std::string upload_id, uint32_t number,
+                                               const SourceFunction& open_source) {
+  Executor& executor = storage_.GetExecutor();
+  const UploadTarget guess = co_await GuessTarget(name, upload_id);
+  PartRecord part{number, executor.GenerateRandomHex(kDataIdSize / 2)};
+  bool has_attempt = false;
+  std::optional<OpenUpload> found;
+  std::optional<ContentWriter> writer;
+  const auto write_attempt = [&]() -> Task<> { has_attempt = co_await WriteAttempt(guess, part.data_id); };
+  const auto receive_data = [&]() -> Task<> {
+    found = co_await FindOpen(guess);
+    if (!found) found = co_await GetOpen(name, upload_id);
+    const ContentSource source = co_await open_source(*found);
+    writer.emplace(storage_, found->keys.GetDataKey(part.data_id));
+    part.content = co_await writer->Receive(source);
+    // The transfer may have outlasted the upload or its bucket.
+    co_await RunBoth(executor, writer->Prepare(), CheckStillOpen(*found));
+  };
+  co_await RunBoth(executor, write_attempt(), receive_data());
+  const OpenUpload& upload = found.value();
+  if (!has_attempt || upload.bucket.id != guess.bucket.id) has_attempt = co_await WriteAttempt(upload, part.data_id);
+  if (!has_attempt) co_await RefuseEndedUpload(upload);
+
+  const std::string data_key = writer.value().GetNativeKey();
+  co_await writer.value().Commit(Metadata(), Batch());
   const std::optional<Version> version = co_await CommitPart(upload, part);
   if (version) co_return WrittenContent{std::move(part.content), upload.keys.GetPartKey(number), *version};
   KASKADE_COVER("s3_part_follows_the_end_of_its_upload");
@@ -154,9 +181,7 @@ Task<std::optional<Version>> MultipartStore::CommitPart(const OpenUpload& upload
 Task<ListPage> MultipartStore::ListParts(const OpenUpload& upload, uint64_t marker, uint32_t limit) {
   const ListOptions options{upload.keys.GetPartPrefix(), upload.keys.GetPartKey(marker), limit, upload.keys.hash};
   ListPage page = co_await storage_.List(options);
-  if (KASKADE_PLANTED_BUG("s3_parts_of_ended_upload")) co_return page;
-  const bool is_open = co_await IsStillOpen(upload);
-  if (!is_open) co_await RefuseEndedUpload(upload);
+  if (!KASKADE_PLANTED_BUG("s3_parts_of_ended_upload")) co_await CheckStillOpen(upload);
   co_return page;
 }
 

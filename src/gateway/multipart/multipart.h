@@ -32,6 +32,9 @@ struct OpenUpload : UploadTarget {
 // upload's object. Not thread-safe. Throws S3Error. It runs tasks in the background, so it must outlive the client.
 class MultipartStore {
  public:
+  // Yields the content of a part, once its upload is known to be open.
+  using SourceFunction = std::function<Task<ContentSource>(const OpenUpload&)>;
+
   MultipartStore(Storage& storage, BucketCatalog& buckets, uint64_t min_part_size = kMinPartSize)
       : storage_(storage), buckets_(buckets), min_part_size_(min_part_size) {}
 
@@ -39,7 +42,8 @@ class MultipartStore {
   Task<std::string> Create(const ObjectName& name, ObjectRecord object);
   // Throws NoSuchUpload unless `upload_id` is an unfinished upload of `name`.
   Task<OpenUpload> GetOpen(const ObjectName& name, std::string upload_id);
-  Task<WrittenContent> WritePart(const OpenUpload& upload, uint32_t number, const ContentSource& source);
+  Task<WrittenContent> WritePart(const ObjectName& name, std::string upload_id, uint32_t number,
+                                 const SourceFunction& open_source);
   // Returns the records of at most `limit` parts after the number `marker`.
   Task<ListPage> ListParts(const OpenUpload& upload, uint64_t marker, uint32_t limit);
   // Repeating a successful completion succeeds, and writes nothing.
@@ -49,14 +53,21 @@ class MultipartStore {
  private:
   // Converts the upload if it is one of an earlier release.
   Task<UploadTarget> FindTarget(const ObjectName& name, std::string upload_id);
+  // Sends no request if the bucket is cached. That may be an old one, and the upload may need a conversion.
+  Task<UploadTarget> GuessTarget(const ObjectName& name, std::string upload_id);
   Task<std::optional<OpenUpload>> FindOpen(const UploadTarget& target);
-  // Whether `upload` is still open, so that none of its records has been deleted as garbage. Throws NoSuchBucket.
+  // Whether `upload` is still open, so that none of its records has been deleted as garbage. Throws if its bucket is
+  // gone.
   Task<bool> IsStillOpen(const OpenUpload& upload);
+  // Throws NoSuchUpload unless IsStillOpen.
+  Task<> CheckStillOpen(const OpenUpload& upload);
   // Returns the object that completed the upload, if any. Requires: the upload has been seen not to be open.
   Task<std::optional<ObjectRecord>> FindResult(const UploadTarget& target);
   // Throws NoSuchUpload or NoSuchBucket, with the same requirement.
   Task<> RefuseEndedUpload(const UploadTarget& target);
 
+  // Returns false if the upload is not open.
+  Task<bool> WriteAttempt(const UploadTarget& target, const std::string& data_id);
   // Makes `part`, which is an attempt with its data, the current one of its number. Returns nothing if the upload has
   // ended; then the attempt has never been a part.
   Task<std::optional<Version>> CommitPart(const OpenUpload& upload, const PartRecord& part);

@@ -88,24 +88,31 @@ Task<HttpResponse> HandleCreateMultipartUpload(Context& context) {
 Task<HttpResponse> HandleUploadPart(Context& context) {
   const uint32_t number = GetPartNumber(context.request);
   ContentSource source = GetBodySource(context);
-  const OpenUpload upload = co_await context.uploads.GetOpen(context.name, GetUploadId(context.request));
-  if (const Algorithm algorithm = upload.record.object.content.checksum.algorithm; algorithm != Algorithm::kNone) {
+  const MultipartStore::SourceFunction open_source = [&](const OpenUpload& upload) -> Task<ContentSource> {
+    const Algorithm algorithm = upload.record.object.content.checksum.algorithm;
+    if (algorithm == Algorithm::kNone) co_return source;
     if (source.checksum_algorithm != Algorithm::kNone && source.checksum_algorithm != algorithm) {
       throw S3Error(kInvalidRequest, "The upload has the checksum algorithm {}, but the part has {}.",
                     GetAlgorithmName(algorithm), GetAlgorithmName(source.checksum_algorithm));
     }
     source.checksum_algorithm = algorithm;
-  }
-  const WrittenContent written = co_await context.uploads.WritePart(upload, number, source);
+    co_return source;
+  };
+  const WrittenContent written =
+      co_await context.uploads.WritePart(context.name, GetUploadId(context.request), number, open_source);
   co_return MakeUploadResponse(written.content);
 }
 
 Task<HttpResponse> HandleUploadPartCopy(Context& context) {
   const uint32_t number = GetPartNumber(context.request);
-  const OpenUpload upload = co_await context.uploads.GetOpen(context.name, GetUploadId(context.request));
-  const CopySource copy_source = co_await OpenCopySource(context);
-  const ContentSource source{*copy_source.reader, copy_source.size, upload.record.object.content.checksum.algorithm};
-  const WrittenContent written = co_await context.uploads.WritePart(upload, number, source);
+  CopySource copy_source;
+  const MultipartStore::SourceFunction open_source = [&](const OpenUpload& upload) -> Task<ContentSource> {
+    copy_source = co_await OpenCopySource(context);
+    ContentSource source{*copy_source.reader, copy_source.size, upload.record.object.content.checksum.algorithm};
+    co_return source;
+  };
+  const WrittenContent written =
+      co_await context.uploads.WritePart(context.name, GetUploadId(context.request), number, open_source);
   const std::optional<uint64_t> modified_unix_us = co_await FindModificationTime(context.storage, written);
   co_return StartCopyResult("CopyPartResult", written.content, modified_unix_us).Finish();
 }

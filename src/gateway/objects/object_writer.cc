@@ -178,10 +178,30 @@ Task<> ContentWriter::WriteChunk(Bytes chunk) {
   return storage_.WriteChunk(*upload_, std::move(chunk));
 }
 
+// If the nodes that have the prepared bytes fail, a put sends them again.
+Task<> ContentWriter::Prepare() {
+  if (!IsBuffered()) co_return;
+  const std::shared_ptr<Upload> upload = storage_.StartUpload(native_key_);
+  try {
+    co_await storage_.WriteChunk(*upload, buffered_data_);
+    co_await storage_.PrepareUpload(*upload);
+    prepared_upload_ = upload;
+  } catch (const S3Error& error) {
+    if (error.code() != kServiceUnavailable) throw;
+  }
+}
+
 Task<WriteResult> ContentWriter::Commit(Metadata metadata, Batch batch) {
   RequestScope* scope = co_await CurrentScope();
   // Sending the same bytes again after a conflict is no progress.
   const RequestScope::PayloadTransfer transfer(std::exchange(was_sent_, true) ? nullptr : scope);
+  if (const std::shared_ptr<Upload> upload = std::move(prepared_upload_)) {
+    try {
+      co_return co_await storage_.FinishUpload(*upload, metadata, batch);
+    } catch (const S3Error& error) {
+      if (error.code() != kServiceUnavailable) throw;
+    }
+  }
   Task<WriteResult> write = upload_
                                 ? storage_.FinishUpload(*upload_, std::move(metadata), std::move(batch))
                                 : storage_.PutBatch(native_key_, buffered_data_, std::move(metadata), std::move(batch));

@@ -62,6 +62,8 @@ class ContentWriter {
 
   // Reads and verifies all of `source`.
   Task<Content> Receive(const ContentSource& source);
+  // Optional, after Receive. Has the nodes store buffered content, which shortens the next Commit.
+  Task<> Prepare();
   // Requires: CanCommit().
   Task<WriteResult> Commit(Metadata metadata, Batch batch);
 
@@ -77,6 +79,7 @@ class ContentWriter {
   Storage& storage_;
   std::string native_key_;
   std::shared_ptr<Upload> upload_;
+  std::shared_ptr<Upload> prepared_upload_;  // Of `buffered_data_`.
   Bytes buffered_data_;
   bool was_sent_ = false;
 };

@@ -173,4 +173,10 @@ Task<> RunConcurrently(Executor& executor, size_t count, const Function& functio
   if (exception) std::rethrow_exception(exception);
 }
 
+// Awaits both tasks at once. After an exception it waits for the other one, and rethrows.
+inline Task<> RunBoth(Executor& executor, Task<> first, Task<> second) {
+  const auto take_task = [&](size_t index) { return std::move(index == 0 ? first : second); };
+  co_await RunConcurrently(executor, 2, take_task);
+}
+
 }  // namespace kaskade::gateway

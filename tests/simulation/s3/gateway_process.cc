@@ -38,8 +38,11 @@ class BufferedUpload final : public Upload {
   BufferedUpload(Client& client, std::string key) : client_(client), key_(std::move(key)) {}
 
   void Write(Bytes data, Callback<Status> done) override {
-    KASKADE_COVER("s3_streamed_write");
+    if (!data_.empty()) KASKADE_COVER("s3_streamed_write");
     data_ += data.view();
+    client_.Schedule(TimePoint(), [done] { done({}); });
+  }
+  void Prepare(Callback<Status> done) override {
     client_.Schedule(TimePoint(), [done] { done({}); });
   }
   void Finish(PutOptions options, Callback<Result<Version>> done) override {

@@ -184,6 +184,7 @@ class FakeClient final : public Client, public Executor, public FeedSource {
       data += chunk.view();
       client.AddStep([done] { done({}); });
     }
+    void Prepare(Callback<Status> done) override { Write(Bytes(), done); }
     void Finish(PutOptions options, Callback<Result<Version>> done) override {
       client.Put(key, Bytes::Copy(data), options, done);
     }

@@ -76,10 +76,12 @@ class TestGateway {
   }
 
   Task<> WritePart(std::string upload_id, uint32_t number, std::string data) {
-    const OpenUpload upload = co_await uploads.GetOpen(name_, upload_id);
     StringSource bytes(data);
     const ContentSource source{bytes, data.size()};
-    co_await uploads.WritePart(upload, number, source);
+    const MultipartStore::SourceFunction open_source = [&](const OpenUpload& /*upload*/) -> Task<ContentSource> {
+      co_return source;
+    };
+    co_await uploads.WritePart(name_, upload_id, number, open_source);
   }
 
   // Uploads the parts "first," and "second".
