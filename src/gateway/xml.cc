@@ -102,17 +102,27 @@ XmlWriter& XmlWriter::Close() {
 XmlWriter& XmlWriter::Add(std::string_view name, std::string_view text) { return Open(name).AddText(text).Close(); }
 
 XmlWriter& XmlWriter::AddText(std::string_view text) {
-  for (const char character : text) {
+  // A page of a listing has 100 KB of text, so plain runs are appended whole.
+  static constexpr auto kNeedsReference = [] {
+    std::array<bool, 256> table{};
+    std::fill_n(table.begin(), 0x20, true);
+    for (const auto& [name, character] : kEntities) table.at(character) = true;
+    return table;
+  }();
+  const auto needs_reference = [](char character) { return kNeedsReference[static_cast<uint8_t>(character)]; };
+  while (true) {
+    const size_t plain_size = std::ranges::find_if(text, needs_reference) - text.begin();
+    output_.append(text.substr(0, plain_size));
+    if (plain_size == text.size()) return *this;
+    const char character = text[plain_size];
+    text.remove_prefix(plain_size + 1);
     const auto* entity = std::ranges::find(kEntities, character, &std::pair<std::string_view, char>::second);
     if (entity != kEntities.end()) {
       output_.append("&").append(entity->first).append(";");
-    } else if (static_cast<uint8_t>(character) < 0x20) {
-      output_ += fmt::format("&#x{:x};", static_cast<int>(character));
     } else {
-      output_ += character;
+      output_ += fmt::format("&#x{:x};", static_cast<int>(character));
     }
   }
-  return *this;
 }
 
 HttpResponse XmlWriter::Finish() {

@@ -25,7 +25,11 @@ std::string FormatHttpDate(uint64_t unix_us) {
                      kMonths.at(time.tm_mon), time.tm_year + 1900, time.tm_hour, time.tm_min, time.tm_sec);
 }
 
-std::string FormatIsoDate(uint64_t unix_us) { return fmt::format("{:%Y-%m-%dT%H:%M:%S}.000Z", ConvertToUtc(unix_us)); }
+std::string FormatIsoDate(uint64_t unix_us) {
+  const std::tm time = ConvertToUtc(unix_us);
+  return fmt::format(FMT_COMPILE("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.000Z"), time.tm_year + 1900, time.tm_mon + 1,
+                     time.tm_mday, time.tm_hour, time.tm_min, time.tm_sec);
+}
 
 std::string FormatCompactDate(uint64_t unix_us) { return fmt::format("{:%Y%m%dT%H%M%S}Z", ConvertToUtc(unix_us)); }
 
