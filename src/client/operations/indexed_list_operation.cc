@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kMaxTailReadCount = 256;
 constexpr Duration kOutageCheckInterval = 100ms;
+constexpr Duration kRelayTimeout = 2s;
 
 Result<std::vector<ObjectInfo>> DecodeRows(const Bytes& rows, size_t expected_count) {
   std::vector<ObjectInfo> entries;
@@ -245,7 +246,8 @@ void IndexedListOperation::MergeEntries(std::vector<ObjectInfo>&& entries) {
 std::optional<std::string> IndexedListOperation::DescribeUnavailableGroup() const {
   for (const Source& source : sources_) {
     if (!source.listing) continue;
-    if (std::optional<std::string> description = source.listing->DescribeUnavailableGroup()) return description;
+    if (std::optional<std::string> description = source.listing->DescribeUnavailableGroup(kRelayTimeout))
+      return description;
   }
   for (const GroupId group : read_groups_) {
     if (context_.map_cache.LacksQuorum(context_.map.groups[group])) {

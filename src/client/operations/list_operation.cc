@@ -381,7 +381,7 @@ const ListOperation::Stream& ListOperation::FindLongestFailure() const {
       ->second;
 }
 
-std::optional<std::string> ListOperation::DescribeUnavailableGroup() const {
+std::optional<std::string> ListOperation::DescribeUnavailableGroup(Duration relay_timeout) const {
   const auto describe_group = [&](GroupId group) {
     return fmt::format("listing: group {} is unavailable; its primary is node {}", group,
                        context_.map.groups[group].primary.node);
@@ -397,10 +397,11 @@ std::optional<std::string> ListOperation::DescribeUnavailableGroup() const {
     const auto group = std::ranges::find_if(stream.groups, lacks_quorum);
     if (group != stream.groups.end()) return describe_group(*group);
   }
-  // The primary is always silent during a relayed request.
+  // The primary is always silent during a relayed request, so only that request's own delay counts.
   const Stream& longest = FindLongestFailure();
   const Attempts& attempts = longest.attempts;
-  if ((attempts.silence >= kOutageDelay && attempts.relay == kNoNode) ||
+  const bool is_route_silent = attempts.relay == kNoNode || context_.clock.now - attempts.start_time >= relay_timeout;
+  if ((attempts.silence >= kOutageDelay && is_route_silent) ||
       (attempts.refusal_duration >= kOutageDelay && longest.GetRequestedCount() == 1)) {
     return describe_group(longest.groups.front());
   }
@@ -408,7 +409,8 @@ std::optional<std::string> ListOperation::DescribeUnavailableGroup() const {
 }
 
 std::string ListOperation::DescribeWait() const {
-  if (std::optional<std::string> description = DescribeUnavailableGroup()) return *std::move(description);
+  if (std::optional<std::string> description = DescribeUnavailableGroup(Duration::max()))
+    return *std::move(description);
   if (phase_ == Phase::kQueued) return DescribeQueuedListing(context_.options.max_running_listings);
   if (streams_.empty()) return "listing";
   return fmt::format("listing of the groups that node {} leads", FindLongestFailure().primary);

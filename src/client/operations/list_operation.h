@@ -33,8 +33,9 @@ class ListOperation final : public ClientOperation, private ListTicket {
   void Advance() override;
   void Fail(const Status& cause) override;
 
-  // Both return the start of an error message. The first returns nothing unless a group is known to be unavailable.
-  std::optional<std::string> DescribeUnavailableGroup() const;
+  // Both return the start of an error message. The first returns nothing unless a group is known to be unavailable,
+  // or has not answered a relayed request for `relay_timeout`.
+  std::optional<std::string> DescribeUnavailableGroup(Duration relay_timeout) const;
   std::string DescribeWait() const;
 
  private:
