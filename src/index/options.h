@@ -31,7 +31,7 @@ struct IndexOptions {
   Duration shared_poll_cost = 200us;
   Duration max_shared_poll_interval = 10ms;
 
-  Duration idle_round_interval = 500ms;
+  Duration idle_round_interval = 500ms;  // Without requests. Many writes shorten it.
   Duration min_repeat_delay = 5ms;  // Until the voters of a group that a round leaves unconfirmed are polled again.
   Duration omission_delay = 1s;     // Rule I4.
 

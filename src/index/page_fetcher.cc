@@ -1,5 +1,7 @@
 #include "index/page_fetcher.h"
 
+#include <algorithm>
+
 namespace kaskade {
 namespace {
 
@@ -12,8 +14,18 @@ void PageFetcher::AddGroup(NodeId node, GroupId group, bool is_urgent) {
   (is_urgent ? urgent_groups_ : copied_groups_)[node].push_back(group);
 }
 
-void PageFetcher::HandleDisconnect(NodeId node) {
-  std::erase_if(copy_requests_, [&](const auto& entry) { return entry.second.node == node; });
+std::vector<GroupId> PageFetcher::RecordReply(uint64_t tag) {
+  auto entry = copy_requests_.extract(tag);
+  return entry ? std::move(entry.mapped().groups) : std::vector<GroupId>();
+}
+
+std::vector<GroupId> PageFetcher::HandleDisconnect(NodeId node) {
+  std::vector<GroupId> groups;
+  std::erase_if(copy_requests_, [&](const auto& entry) {
+    if (entry.second.node == node) groups.insert(groups.end(), entry.second.groups.begin(), entry.second.groups.end());
+    return entry.second.node == node;
+  });
+  return groups;
 }
 
 TimePoint PageFetcher::Poll(bool may_copy) {
@@ -26,22 +38,23 @@ TimePoint PageFetcher::Poll(bool may_copy) {
     auto entry = copied_groups_.upper_bound(last_copy_node_);
     if (entry == copied_groups_.end()) entry = copied_groups_.begin();
     last_copy_node_ = entry->first;
-    if (SendRequest(entry->first, entry->second, kMaxCopyQueryCount)) {
-      copy_requests_[last_tag_] = {entry->first, clock_.now + options_.copy_page_timeout};
+    if (std::vector<GroupId> groups = SendRequest(entry->first, entry->second, kMaxCopyQueryCount); !groups.empty()) {
+      copy_requests_[last_tag_] = {entry->first, clock_.now + options_.copy_page_timeout, std::move(groups)};
     }
     if (entry->second.empty()) copied_groups_.erase(entry);
   }
   return kNever;
 }
 
-bool PageFetcher::SendRequest(NodeId node, std::deque<GroupId>& groups, size_t max_count) {
+std::vector<GroupId> PageFetcher::SendRequest(NodeId node, std::deque<GroupId>& groups, size_t max_count) {
   FeedPageRequest request{.tag = ++last_tag_, .limit = options_.page_limit};
   for (; !groups.empty() && request.queries.size() < max_count; groups.pop_front()) {
     if (const std::optional<FeedQuery> query = make_query_(node, groups.front())) request.queries.push_back(*query);
   }
-  if (request.queries.empty()) return false;
-  network_.Send(MakeNodePeer(node), std::move(request));
-  return true;
+  std::vector<GroupId> named_groups(request.queries.size());
+  std::ranges::transform(request.queries, named_groups.begin(), &FeedQuery::group);
+  if (!named_groups.empty()) network_.Send(MakeNodePeer(node), std::move(request));
+  return named_groups;
 }
 
 }  // namespace kaskade

@@ -21,8 +21,9 @@ class PageFetcher {
       : clock_(clock), network_(network), options_(options), make_query_(std::move(make_query)) {}
 
   void AddGroup(NodeId node, GroupId group, bool is_urgent);
-  void RecordReply(uint64_t tag) { copy_requests_.erase(tag); }
-  void HandleDisconnect(NodeId node);
+  // Both return the groups of the copy requests that have ended.
+  std::vector<GroupId> RecordReply(uint64_t tag);
+  std::vector<GroupId> HandleDisconnect(NodeId node);
   // Returns when to call it again.
   TimePoint Poll(bool may_copy);
 
@@ -30,10 +31,11 @@ class PageFetcher {
   struct CopyRequest {
     NodeId node = 0;
     TimePoint expiry_time;
+    std::vector<GroupId> groups;
   };
 
-  // Takes as many of `groups` as fit, and returns whether it has sent a request.
-  bool SendRequest(NodeId node, std::deque<GroupId>& groups, size_t max_count);
+  // Takes as many of `groups` as fit, and returns those that the request names. It sends no empty one.
+  std::vector<GroupId> SendRequest(NodeId node, std::deque<GroupId>& groups, size_t max_count);
 
   const Clock& clock_;
   Network& network_;

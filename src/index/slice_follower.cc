@@ -8,6 +8,7 @@ namespace kaskade {
 namespace {
 
 constexpr int kRepeatDelayDivisor = 16;  // Polls are repeated after this fraction of the time that a round has waited.
+constexpr size_t kIdleRoundRecordCount = 256;  // For each node.
 
 }  // namespace
 
@@ -58,12 +59,12 @@ void SliceFollower::HandleReply(NodeId node, FeedPollReply&& reply) {
   for (const GroupIndex index : changed_groups) UpdateSummary(index);
   for (const GroupIndex index : nodes_[node].groups) {
     ConfirmGroup(index);
-    if (!summaries_[index].is_plain) RequestPage(node, index);
+    if (!summaries_[index].is_plain && !AwaitsPush(node, index)) RequestPage(node, index);
   }
 }
 
 void SliceFollower::HandleReply(NodeId node, FeedPageReply&& reply) {
-  fetcher_.RecordReply(reply.header.tag);
+  EndQueries(node, fetcher_.RecordReply(reply.header.tag));
   if (node >= nodes_.size()) return;
   for (const FeedPage& page : reply.pages) {
     const std::optional<GroupIndex> index = FindGroup(page.group);
@@ -77,9 +78,7 @@ void SliceFollower::HandleReply(NodeId node, FeedPageReply&& reply) {
     UpdateSummary(*index);
     ConfirmGroup(*index);
     RequestPage(node, *index);
-    for (const NodeId voter : group.nodes) {
-      if (node_rounds_[voter] > group_rounds_[*index]) RequestPage(voter, *index);
-    }
+    if (has_changed || page.applied < group.cursor.source) RequestPageForRound(*index);
   }
 }
 
@@ -204,6 +203,20 @@ bool SliceFollower::IsUrgent(NodeId node, GroupIndex index) const {
   return cursor.position != 0 && GetStatus(node, index).required_index <= cursor.position + options_.max_urgent_lag;
 }
 
+// A scan costs a node far more than the records that a primary adds to its reply.
+bool SliceFollower::AwaitsPush(NodeId node, GroupIndex index) const {
+  return !is_omitted_[index] && std::ranges::any_of(groups_[index].nodes, [&](NodeId voter) {
+    return node_rounds_[voter] < node_rounds_[node] && GetStatus(voter, index).is_primary &&
+           GetStatus(voter, index).row_version >= GetStatus(node, index).row_version;
+  });
+}
+
+void SliceFollower::RequestPageForRound(GroupIndex index) {
+  for (const NodeId node : groups_[index].nodes) {
+    if (node_rounds_[node] > group_rounds_[index]) RequestPage(node, index);
+  }
+}
+
 // Nothing waits for a timeout here, since a later reply to a poll calls it again.
 void SliceFollower::RequestPage(NodeId node, GroupIndex index) {
   GroupState& group = groups_[index];
@@ -227,6 +240,13 @@ std::optional<FeedQuery> SliceFollower::MakeQuery(NodeId node, GroupId group_id)
   return FeedQuery{group_id, group.cursor.position};
 }
 
+void SliceFollower::EndQueries(NodeId node, const std::vector<GroupId>& groups) {
+  for (const GroupId id : groups) {
+    GroupState& group = groups_[group_indexes_.at(id)];
+    if (group.page_node == node) group.page_expiry_time = std::min(group.page_expiry_time, clock_.now);
+  }
+}
+
 // Rounds.
 
 Round SliceFollower::StartRound() {
@@ -236,9 +256,19 @@ Round SliceFollower::StartRound() {
   return KASKADE_PLANTED_BUG("index_counts_earlier_polls") ? rounds_.front().round : round;
 }
 
+// A reply has room for few records, and a listing first waits for all since the last round.
+void SliceFollower::StartIdleRound() {
+  const uint64_t record_count = writer_.GetRecordCount() - idle_record_count_;
+  idle_record_count_ += record_count;
+  const bool is_busy = record_count > kIdleRoundRecordCount * nodes_.size();
+  idle_interval_ = std::clamp<Duration>(is_busy ? idle_interval_ / 2 : idle_interval_ * 5 / 4,
+                                        options_.idle_round_interval / 16, options_.idle_round_interval);
+  StartRound();
+}
+
 TimePoint SliceFollower::Poll() {
   ConfirmRounds();
-  if (rounds_.empty() && clock_.now >= round_time_ + options_.idle_round_interval) StartRound();
+  if (rounds_.empty() && clock_.now >= round_time_ + idle_interval_) StartIdleRound();
   if (clock_.now >= repeat_time_) RepeatPolls();
   for (NodeId node = rotation_.TakeNextNode(); node != kNoNode; node = rotation_.TakeNextNode()) {
     if (node >= nodes_.size()) {
@@ -250,7 +280,7 @@ TimePoint SliceFollower::Poll() {
   }
   const TimePoint page_time = fetcher_.Poll(writer_.GetBacklogBytes() < options_.max_copy_backlog_bytes);
   const TimePoint time = std::min(page_time, rotation_.GetNextTime());
-  if (rounds_.empty()) return std::min(time, round_time_ + options_.idle_round_interval);
+  if (rounds_.empty()) return std::min(time, round_time_ + idle_interval_);
   if (repeat_time_ == kNever && rotation_.IsRoundSent(rounds_.front().round)) {
     repeat_time_ = clock_.now + std::max(options_.min_repeat_delay, GetWaitTime() / kRepeatDelayDivisor);
   }
@@ -264,6 +294,7 @@ void SliceFollower::RepeatPolls() {
   for (GroupIndex index = blocking_group_; index < groups_.size(); ++index) {
     if (group_rounds_[index] >= rounds_.front().round || is_omitted_[index]) continue;
     KASKADE_COVER("index: polls are repeated");
+    RequestPageForRound(index);
     for (const NodeId node : groups_[index].nodes) rotation_.RepeatPoll(node);
     for (const Member voter : map_.groups[groups_[index].id].voters) rotation_.RepeatPoll(voter.node);
   }

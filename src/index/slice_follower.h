@@ -32,7 +32,7 @@ class SliceFollower {
 
   void HandleReply(NodeId node, FeedPollReply&& reply);
   void HandleReply(NodeId node, FeedPageReply&& reply);
-  void HandleDisconnect(NodeId node) { fetcher_.HandleDisconnect(node); }
+  void HandleDisconnect(NodeId node) { EndQueries(node, fetcher_.HandleDisconnect(node)); }
 
   // Returns the round that a request which arrives now must wait for.
   Round StartRound();
@@ -105,9 +105,16 @@ class SliceFollower {
 
   bool NeedsPage(NodeId node, GroupIndex index) const;
   bool IsUrgent(NodeId node, GroupIndex index) const;
+  // Whether the primary is yet to answer the round that `node` has.
+  bool AwaitsPush(NodeId node, GroupIndex index) const;
+  // Asks some voter whose status is newer than the group's confirmation.
+  void RequestPageForRound(GroupIndex index);
   void RequestPage(NodeId node, GroupIndex index);
   std::optional<FeedQuery> MakeQuery(NodeId node, GroupId group);
+  // Lets the other voters of `groups` be asked at once.
+  void EndQueries(NodeId node, const std::vector<GroupId>& groups);
 
+  void StartIdleRound();
   void ConfirmRounds();
   void RepeatPolls();
 
@@ -134,6 +141,8 @@ class SliceFollower {
   std::deque<PendingRound> rounds_;
   TimePoint round_time_ = TimePoint::min();  // The start of the newest.
   TimePoint repeat_time_ = kNever;           // For the oldest, once all its polls have been sent.
+  Duration idle_interval_ = options_.idle_round_interval;
+  uint64_t idle_record_count_ = 0;  // The writer's, at the latest idle round.
   Round confirmed_round_ = 0;
   GroupIndex blocking_group_ = 0;  // The groups before it do not delay the oldest round.
   Counters counters_;

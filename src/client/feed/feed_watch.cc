@@ -1,5 +1,7 @@
 #include "client/feed/feed_watch.h"
 
+#include "base/instrumentation.h"
+
 namespace kaskade {
 
 std::vector<GroupId> FeedWatch::HandleReply(FeedPollReply& reply) {
@@ -38,11 +40,12 @@ std::vector<GroupId> FeedWatch::ListGroups() const {
 bool IsFeedPair(Member first_member, const FeedStatus& first, Member second_member, const FeedStatus& second) {
   const auto allows_pair = [&](const FeedStatus& status) {
     const VoterSet& pending = status.pending_voters;
-    return status.is_eligible &&
-           (pending.empty() || (Contains(pending, first_member) && Contains(pending, second_member)));
+    return status.is_eligible && (pending.empty() || KASKADE_PLANTED_BUG("feed_ignores_pending_voters") ||
+                                  (Contains(pending, first_member) && Contains(pending, second_member)));
   };
-  return first_member.node != second_member.node && first.row_version == second.row_version && allows_pair(first) &&
-         allows_pair(second);
+  return first_member.node != second_member.node &&
+         (first.row_version == second.row_version || KASKADE_PLANTED_BUG("feed_ignores_row_version")) &&
+         allows_pair(first) && allows_pair(second);
 }
 
 }  // namespace kaskade

@@ -1,10 +1,13 @@
 #include "objects/feed/feed_page.h"
 
+#include "base/instrumentation.h"
+
 namespace kaskade {
 
 bool IsFeedEligible(const Group& group) {
   const Replica& replica = group.replica();
-  return group.MayAnswerReads() && replica.HasHistory() && replica.group < replica.context.map.groups.size();
+  return (group.MayAnswerReads() || KASKADE_PLANTED_BUG("feed_counts_ineligible_voter")) && replica.HasHistory() &&
+         replica.group < replica.context.map.groups.size();
 }
 
 FeedPage MakeEmptyPage(const Replica& replica) {
