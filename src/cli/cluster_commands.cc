@@ -45,7 +45,7 @@ void AddStartCommand(CommandLine& command_line, CLI::App& parent) {
   command.add_option("--racks", options.rack_count, "Racks (default 3); node N is in rack N modulo this count");
   command.add_option("--groups", options.group_count, "Placement groups (default 16 for each node)");
   command.add_option("--index-servers", options.index_server_count,
-                     "Index servers (default: none below 16 nodes, then 2 for each 25000 groups)");
+                     "Index servers (default: none below 10 nodes, then 2 for each 25000 groups)");
   command.add_option("--index-memory-mb", options.index_memory_mb, "The --memory-mb of each index server");
   command.add_option("--sync-delay-ms", arguments->sync_delay_ms, "Delay injected into every sync (default 0)");
   command.add_option("--network-delay-ms", arguments->network_delay_ms, "One-way delay of every message (default 0)");

@@ -69,6 +69,8 @@ void AddInitCommand(CommandLine& command_line) {
   command.add_option("--monitors", config.monitors, "HOST:PORT of each monitor, separated by commas")
       ->required()
       ->delimiter(',');
+  command.add_option("--index-servers", config.index_servers, "HOST:PORT of each index server, separated by commas")
+      ->delimiter(',');
   command.add_option("--etcd", config.etcd.endpoints, "URL of each etcd member, separated by commas")
       ->required()
       ->delimiter(',');

@@ -4,7 +4,7 @@ namespace kaskade {
 namespace {
 
 // A direct listing costs each node a request and each group a read barrier (journal/index-servers.md).
-constexpr size_t kMaxDirectNodeCount = 15;
+constexpr size_t kMaxDirectNodeCount = 9;
 constexpr size_t kMaxDirectGroupCount = 1024;
 constexpr size_t kMaxSliceGroupCount = 25'000;
 

@@ -126,11 +126,11 @@ def test_server_refuses_a_foreign_directory_and_an_unknown_index(cluster, tmp_pa
 
 @pytest.mark.cores(2)
 def test_sizing_rule_decides_the_default_and_status_asks_for_it(start_cluster):
-    cluster = start_cluster(nodes=15, groups=30)
+    cluster = start_cluster(nodes=9, groups=30)
     cluster.put_object("key", b"value")
     assert cluster.run_json("status")["index_servers"] == [] and b"index " not in cluster.run("status").stdout
     assert_contents(cluster, [b"key"])
-    cluster.start(nodes=16)
+    cluster.start(nodes=10)
     assert len(cluster.run_json("status")["index_servers"]) == 2
     cluster.start(index_servers=0)
     assert b"NO INDEX SERVERS" in cluster.run("status").stdout
