@@ -75,8 +75,10 @@ def client(shared):
 
 def test_library_exports_only_the_api_and_header_is_c():
     symbols = subprocess.check_output(["nm", "-DC", "--defined-only", "--format=just-symbols", LIBRARY_PATH], text=True)
-    others = {name.split("(")[0] for name in symbols.splitlines() if not name.startswith("kaskade_")}
-    assert others == {"kaskade::Client::Open", "kaskade::DescribeStatusCode"}
+    others = {name.split("(")[0].split("[")[0] for name in symbols.splitlines() if not name.startswith("kaskade_")}
+    expected_names = ("Client::Open", "DescribeStatusCode", "ChangeStream::Open", "GetKeyHash", "MakeRoutedKey",
+                      "MakeGroupLocalKey", "AppendKeyVersion", "ParseKeyVersion")
+    assert others == {f"kaskade::{name}" for name in expected_names}
     header = REPOSITORY / "include/kaskade/kaskade.h"
     subprocess.run(["cc", "-std=c99", "-Wall", "-Wpedantic", "-Werror", "-fsyntax-only", "-xc", header], check=True)
 
