@@ -57,6 +57,22 @@ An action that finds its rule gone skips the object. If the same rule came back 
 - **No rounding to midnight**, and no `x-amz-expiration` header. The header needs the rules on every put and get. With the present cache, 500 gateways of 16 threads would send 72,000 reads a second to a busy bucket's 9 groups, the hot spot that was just taken off the write path.
 - The S3 simulator records each expiry as a delete, and checks in true time that a rule may have been in effect at the version's age. It catches an unconditional delete and trust in wall clocks within 200 seeds. It did not catch an action that ignores the removal of its rule in 20,000, since rules are also loaded in each pass; that has a unit test.
 
+## Measurements
+
+`python3 -m s3.measure_expiry`, on a quiet 32-core machine with 1 ms messages and 8 ms syncs, beside the peak mix of native requests:
+
+| Nodes, gateways, requests a second | Expired each second | Read p99, without and with | Write p99 |
+|---|---|---|---|
+| 12, 1, 10,000 | 19,300 | 3.5 and 4.0 ms | 20.9 and 20.9 ms |
+| 3, 1, 5,000 | 19,200 | 3.3 and 4.9 ms | 21.1 and 21.6 ms |
+
+Each line is only the first of three alternations; the others were void. The script counted actions, and a pass loaded its rules only once, so after the rule was deleted its actions went on as no-ops into the next phases, at the full rate.
+Their read p99 reached 6.0 and 9.7 ms. Rules are now loaded again each interval, and the script counts deletes. A run with 48 nodes and 3 gateways timed out before it printed anything.
+
+The rate is the default limit of 20,000. With three gateways limited to 3,000 each, on a loaded machine, each took its share: 2,986, 3,003 and 2,996 a second.
+
+All 12 selected lifecycle tests of ceph/s3-tests pass with a day of 10 s.
+
 ## For splits
 
 Children inherit their parent's checkpoints and cursors within a range. Below 256 groups a parent spans several ranges, and a child in a later one starts its ages again, which is safe but late. It should take over the parent's state from the range of the parent's first hash.

@@ -29,16 +29,16 @@ def run_load(cluster: Cluster, interface: str, **load: object) -> Any:
 
 
 def read_counts(addresses: list[str], name: str) -> list[float]:
-    pattern = rf"^kaskade_s3_lifecycle_{name}_total (\S+)"
+    pattern = rf"^kaskade_s3_{name}_total (\S+)"
     return [float(re.findall(pattern, fetch_metrics(address), re.MULTILINE)[0]) for address in addresses]
 
 
 def measure_phase(cluster: Cluster, addresses: list[str], name: str, requests_per_s: int) -> None:
-    start_time, start_counts = time.monotonic(), read_counts(addresses, "actions")
+    start_time, start_counts = time.monotonic(), read_counts(addresses, "swept_keys")
     sizes = [{"bytes": 4096, "weight": 1}]
-    report = run_load(cluster, "native", duration_s=8, ops_per_s=requests_per_s, preload_objects=5000, sizes=sizes)
+    report = run_load(cluster, "native", duration_s=6, ops_per_s=requests_per_s, preload_objects=5000, sizes=sizes)
     duration_s = time.monotonic() - start_time
-    rates = [round((end - start) / duration_s) for start, end in zip(start_counts, read_counts(addresses, "actions"))]
+    rates = [round((end - start) / duration_s) for start, end in zip(start_counts, read_counts(addresses, "swept_keys"))]
     print(
         f"{name}: {sum(rates)} objects/s {rates}; p99 {report['read_ms']['p99']:.1f} ms for reads,"
         f" {report['write_ms']['p99']:.1f} ms for writes; lag {report['generator_lag_p99_ms']:.1f} ms",
@@ -50,7 +50,7 @@ def main(node_count: int, object_count: int, gateway_count: int, requests_per_s:
     with Cluster() as cluster, contextlib.ExitStack() as gateways:
         cluster.start(nodes=node_count, racks=3, network_delay_ms=1, sync_delay_ms=8, s3=True)
         sizes = [{"bytes": 32, "weight": 1}]
-        run_load(cluster, "s3", duration_s=1, concurrency=1024, preload_objects=object_count, sizes=sizes)
+        run_load(cluster, "s3", duration_s=1, concurrency=2048, preload_objects=object_count, sizes=sizes)
         cluster.apply_fault("stop", "gateway")
         addresses = []
         options += ["--lifecycle-day-s=1", f"--sweep-interval-s={INTERVAL_S}"]
@@ -63,16 +63,16 @@ def main(node_count: int, object_count: int, gateway_count: int, requests_per_s:
         time.sleep(3 * INTERVAL_S)
         for _ in range(ROUND_COUNT):
             measure_phase(cluster, addresses, "normal", requests_per_s)
-            start_counts = read_counts(addresses, "actions")
+            start_counts = read_counts(addresses, "swept_keys")
             s3.put_bucket_lifecycle_configuration(Bucket=BUCKET, LifecycleConfiguration={"Rules": [RULE]})
             wait_until(
-                lambda: all(end > start for start, end in zip(start_counts, read_counts(addresses, "actions"))),
+                lambda: all(end > start for start, end in zip(start_counts, read_counts(addresses, "swept_keys"))),
                 "expiry on all gateways",
             )
             measure_phase(cluster, addresses, "expiry", requests_per_s)
             s3.delete_bucket_lifecycle(Bucket=BUCKET)
             time.sleep(3 * INTERVAL_S)
-        print(f"failed steps: {sum(read_counts(addresses, 'failures')):.0f}")
+        print(f"failed steps: {sum(read_counts(addresses, 'lifecycle_failures')):.0f}")
 
 
 if __name__ == "__main__":

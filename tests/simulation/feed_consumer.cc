@@ -23,6 +23,16 @@ std::map<std::string, const ObjectRecord*> ReplayLog(const CommittedLog& log, Lo
   return records;
 }
 
+// A primary that has just taken over may not have applied the last entry yet.
+const MemoryGroup& FindNewestCopy(const Cluster& cluster, GroupId group) {
+  const MemoryGroup* newest = nullptr;
+  for (const Member voter : cluster.GetMap().groups[group].voters) {
+    const MemoryGroup* copy = cluster.nodes[voter.node].GetImage().FindGroup(group);
+    if (newest == nullptr || copy->snapshot.applied > newest->snapshot.applied) newest = copy;
+  }
+  return *newest;
+}
+
 }  // namespace
 
 FeedConsumer::FeedConsumer(Cluster& cluster, const Invariants& invariants)
@@ -135,8 +145,7 @@ void FeedConsumer::CheckFinalCopy() const {
   const ClusterMap& map = cluster_.GetMap();
   size_t object_count = 0;
   for (GroupId group = 0; group < map.groups.size(); ++group) {
-    const MemoryGroup& stored = *cluster_.nodes[map.groups[group].primary.node].GetImage().FindGroup(group);
-    for (const auto& [key, object] : stored.objects) {
+    for (const auto& [key, object] : FindNewestCopy(cluster_, group).objects) {
       const ObjectRecord& record = object.stored.record;
       if (record.kind != EntryKind::kPut || !IsShown(key)) continue;
       ++object_count;

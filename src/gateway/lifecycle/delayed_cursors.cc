@@ -32,11 +32,6 @@ Task<FeedPage> AwaitPage(Executor& executor, FeedSource& feed, FeedQuery query, 
   co_return *std::move(page);
 }
 
-Task<bool> IsCancelled() {
-  const RequestScope* scope = co_await CurrentScope();
-  co_return scope != nullptr && scope->IsCancelled();
-}
-
 }  // namespace
 
 DelayedCursors::DelayedCursors(Storage& storage, FeedSource& feed, const DelayedCursorOptions& options,
@@ -56,13 +51,14 @@ Task<bool> DelayedCursors::RunPassIfDue() {
   for (size_t count = 0; count < ranges_.size(); ++count) {
     queue.push_back(&ranges_[(first_range_index_ + count) % ranges_.size()]);
   }
+  scope_ = co_await CurrentScope();
   rule_table_.reset();
   const TimePoint end_time = GetTime() + options_.interval;
   const auto run_turns = [&](size_t /*worker*/) -> Task<> {
     while (!queue.empty()) {
       Range& range = *queue.front();
       queue.pop_front();
-      if (const bool is_cancelled = co_await IsCancelled(); is_cancelled) break;
+      if (IsCancelled()) break;
       try {
         co_await RunTurnIfDue(range);
       } catch (const S3Error& error) {
@@ -82,13 +78,13 @@ Task<> DelayedCursors::RunTurnIfDue(Range& range) {
   const Result<std::vector<FeedGroup>> groups = co_await listing;
   if (!groups.ok() || groups->empty()) co_return;
   if (const bool is_due = co_await LoadIfDue(range); !is_due) co_return;
-  co_await LoadRules();
+  const std::shared_ptr<const RuleTable> table = co_await LoadRules();
   range.state->SetGroups(*groups);
-  range.state->SetRules(rule_table_->keys, rule_table_->is_complete);
+  range.state->SetRules(table->keys, table->is_complete);
   co_await AddCheckpoint(range, *groups);
   if (const bool has_turn = co_await SaveState(range); !has_turn) co_return;
   ++counters_.turn_count;
-  const bool has_acted = co_await AdvanceCursors(range, *groups);
+  const bool has_acted = co_await AdvanceCursors(range, *groups, *table);
   // Otherwise the next turn saves the cursors, and another gateway would only scan these few records again.
   if (has_acted || range.has_backlog) co_await SaveState(range);
   if (range.has_backlog) range.due_time = GetTime();
@@ -118,16 +114,18 @@ Task<bool> DelayedCursors::LoadIfDue(Range& range) {
   co_return true;
 }
 
-Task<> DelayedCursors::LoadRules() {
+Task<std::shared_ptr<const DelayedCursors::RuleTable>> DelayedCursors::LoadRules() {
   while (is_loading_rules_) co_await rule_waiters_.Wait();
-  if (rule_table_) co_return;
+  if (rule_table_ && GetTime() < rule_table_->expiry_time) co_return rule_table_;
   is_loading_rules_ = true;
   DelayedRules loaded = co_await load_rules_();
-  rule_table_.emplace().is_complete = loaded.is_complete;
-  for (DelayedRule& rule : loaded.rules) rule_table_->rules.emplace(rule.GetKey(), std::move(rule));
-  for (const auto& [key, rule] : rule_table_->rules) rule_table_->keys.push_back(key);
+  RuleTable table{.is_complete = loaded.is_complete, .expiry_time = GetTime() + options_.interval};
+  for (DelayedRule& rule : loaded.rules) table.rules.emplace(rule.GetKey(), std::move(rule));
+  for (const auto& [key, rule] : table.rules) table.keys.push_back(key);
+  rule_table_ = std::make_shared<const RuleTable>(std::move(table));
   is_loading_rules_ = false;
   rule_waiters_.NotifyAll();
+  co_return rule_table_;
 }
 
 // The clock is read after the positions, so that they are at least as old as the checkpoint.
@@ -170,7 +168,7 @@ Task<bool> DelayedCursors::SaveState(Range& range) {
   co_return version->has_value();
 }
 
-std::vector<DelayedCursors::CursorRun> DelayedCursors::PlanCursors(const RangeState& state) const {
+std::vector<DelayedCursors::CursorRun> DelayedCursors::PlanCursors(const RangeState& state, const RuleTable& table) {
   std::vector<CursorRun> runs;
   for (size_t index = 0; index < state.cursors.size(); ++index) {
     const RangeState::Cursor& cursor = state.cursors[index];
@@ -180,8 +178,8 @@ std::vector<DelayedCursors::CursorRun> DelayedCursors::PlanCursors(const RangeSt
     CursorRun run{.cursor_index = index, .checkpoint_index = *checkpoint, .age_us = cursor.age_us};
     size_t known_count = 0;
     for (const uint64_t fingerprint : cursor.fingerprints) {
-      const auto found = rule_table_->rules.find({cursor.age_us, fingerprint});
-      if (found == rule_table_->rules.end()) break;
+      const auto found = table.rules.find({cursor.age_us, fingerprint});
+      if (found == table.rules.end()) break;
       run.matcher.AddRule(found->second);
       ++known_count;
     }
@@ -193,8 +191,8 @@ std::vector<DelayedCursors::CursorRun> DelayedCursors::PlanCursors(const RangeSt
 }
 
 // All cursors of all groups take turns, a page at a time. The state is saved before other gateways find it due.
-Task<bool> DelayedCursors::AdvanceCursors(Range& range, const std::vector<FeedGroup>& groups) {
-  const std::vector<CursorRun> cursors = PlanCursors(*range.state);
+Task<bool> DelayedCursors::AdvanceCursors(Range& range, const std::vector<FeedGroup>& groups, const RuleTable& table) {
+  const std::vector<CursorRun> cursors = PlanCursors(*range.state, table);
   std::deque<GroupRun> queue;
   for (size_t index = 0; index < groups.size(); ++index) {
     RangeState::Group& group = range.state->groups[index];
@@ -259,7 +257,7 @@ Task<bool> DelayedCursors::RunActions(const RuleMatcher& matcher, const kaskade:
   }
   bool has_succeeded = true;
   for (const DelayedRule* rule : matcher.FindRules(record.key)) {
-    if (const bool is_cancelled = co_await IsCancelled(); is_cancelled) co_return false;
+    if (IsCancelled()) co_return false;
     const TimePoint start_time = action_limiter_.GetAdmissionTime();
     action_limiter_.ChargeCost(GetTime(), Duration(1s) * rule->cost / options_.max_cost_per_s);
     if (start_time > GetTime()) co_await storage_.SleepUntil(start_time);
@@ -283,6 +281,7 @@ Task<std::optional<FeedPage>> DelayedCursors::ReadPage(FeedQuery query, uint32_t
 }
 
 void DelayedCursors::RecordFailure(std::string_view description) {
+  if (IsCancelled()) return;
   ++counters_.failure_count;
   if (log_limiter_.TryAdmit(GetTime(), 10s)) spdlog::warn("collection and expiry: {}", description);
 }

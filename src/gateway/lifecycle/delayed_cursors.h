@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 
 #include "base/rate_limiter.h"
 #include "gateway/lifecycle/delayed_rule.h"
@@ -65,6 +66,7 @@ class DelayedCursors {
     std::map<RuleKey, DelayedRule> rules;
     std::vector<RuleKey> keys;  // Of `rules`.
     bool is_complete = true;
+    TimePoint expiry_time;
   };
 
   // One cursor during one turn.
@@ -88,18 +90,20 @@ class DelayedCursors {
   Task<> RunTurnIfDue(Range& range);
   // Returns whether this gateway should take the turn, and then sets `range.state`.
   Task<bool> LoadIfDue(Range& range);
-  Task<> LoadRules();
+  // Loads the rules again once they are an interval old, or in a new pass.
+  Task<std::shared_ptr<const RuleTable>> LoadRules();
   Task<> AddCheckpoint(Range& range, const std::vector<FeedGroup>& groups);
   // Returns false if another gateway has taken the turn.
   Task<bool> SaveState(Range& range);
-  std::vector<CursorRun> PlanCursors(const RangeState& state) const;
+  static std::vector<CursorRun> PlanCursors(const RangeState& state, const RuleTable& table);
   // Returns whether it has run an action.
-  Task<bool> AdvanceCursors(Range& range, const std::vector<FeedGroup>& groups);
+  Task<bool> AdvanceCursors(Range& range, const std::vector<FeedGroup>& groups, const RuleTable& table);
   // Handles the next page. Returns whether another one should follow.
   Task<bool> RunPage(GroupRun& run, size_t max_cost, bool& has_acted);
   Task<bool> RunActions(const RuleMatcher& matcher, const kaskade::ObjectRecord& record);
   Task<std::optional<FeedPage>> ReadPage(FeedQuery query, uint32_t limit, FeedFilter filter);
   void RecordFailure(std::string_view description);
+  bool IsCancelled() const { return scope_ != nullptr && scope_->IsCancelled(); }
   TimePoint GetTime() const { return storage_.GetExecutor().ReadClock().now; }
 
   Storage& storage_;
@@ -108,7 +112,8 @@ class DelayedCursors {
   const RuleLoader load_rules_;
   std::vector<Range> ranges_;
   size_t first_range_index_;
-  std::optional<RuleTable> rule_table_;  // The first turn of each pass loads it.
+  const RequestScope* scope_ = nullptr;  // Of the running pass.
+  std::shared_ptr<const RuleTable> rule_table_;
   bool is_loading_rules_ = false;
   WaitList rule_waiters_{storage_.GetExecutor()};
   RateLimiter action_limiter_{10ms};
