@@ -104,6 +104,7 @@ bug, named after its symptom.
 - [Short queues in a slow link](short-queues.md)
 - [Listings in bounded steps](listing-steps.md)
 - [What a listing costs other requests](listing-cost.md)
+- [Index servers](index-servers.md)
 - [The run time of a command](command-line.md)
 
 ## Network and processes
