@@ -2,8 +2,8 @@
 
 ## Problem
 
-A direct page asks every node and confirms every group. [Bounding that path](listing-cost.md) made it harmless, not cheap: 1,500 nodes with 50,000 groups
-spend all of 24 cores on about 13 pages a second, and a page takes 5 s. Only an ordered index makes a page cheap, and a put must not pay for it.
+A direct page asks every node and confirms every group. [Bounding that path](listing-cost.md) made it harmless, not cheap: 20 pages a second keep 22 of the 24 cores of 1,500 nodes
+with 50,000 groups busy, and a page takes 5 s. Only an ordered index makes a page cheap, and a put must not pay for it.
 
 ## Options
 
@@ -21,7 +21,7 @@ A page needs one round of polls, one scan and one reply. Costs on the 32-core vi
 
 | Part | Cost | Limit |
 |---|---|---|
-| A poll | About 45 µs at the server, nearly all of it the send that wakes the node | 20,000 a second on one core |
+| A poll | About 45 µs at the server | 20,000 a second on one core |
 | A round | One poll for each node | 15 ms at 300 nodes, 75 ms at 1,500; plus two round trips |
 | A page of 1,000 rows | 0.55 ms at the server, and 0.37 ms at the client with the benchmark's check | 1,800 pages a second for each core |
 

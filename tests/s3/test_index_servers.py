@@ -1,10 +1,13 @@
 """S3 listings and the usage of buckets on a cluster with index servers."""
 
+import contextlib
+import http.client
+
 import pytest
 
-from cluster.harness import run_kaskade
+from cluster.harness import run_kaskade, wait_until
 from cluster.status_codes import PERMISSION_DENIED
-from s3.endpoint import Endpoint, start_upload
+from s3.endpoint import Endpoint, format_header, run_gateway, start_upload
 
 
 @pytest.fixture(scope="module")
@@ -64,3 +67,22 @@ def test_native_client_gets_no_key_of_s3_from_an_index_server(s3_cluster, s3, bu
     refused = run_kaskade("-c", s3_cluster.config_path, "ls", ".s3/", check=False)
     assert refused.returncode == PERMISSION_DENIED and refused.stdout == b""
     assert b"secret" in s3_cluster.run("--admin", "ls", ".s3/").stdout
+
+
+def test_direct_listings_that_wait_behind_others_get_slow_down(start_cluster):
+    """The delay lets the 32 running listings pass at most 240 in the request timeout."""
+    cluster = start_cluster(nodes=3, s3=True, network_delay_ms=100)
+    Endpoint.from_cluster(cluster).create_client().create_bucket(Bucket="clips")
+    with run_gateway(cluster, "--request-timeout-s=3") as (endpoint, _), contextlib.ExitStack() as stack:
+        target = "/clips?list-type=2"
+        wait_until(lambda: endpoint.send_signed("GET", target, {})[0] == 200, "the gateway has cached the bucket")
+        request = format_header("GET", target, endpoint.sign_request("GET", target, {})[0])
+        connections = [stack.enter_context(endpoint.connect()) for _ in range(400)]
+        for connection in connections:
+            connection.sendall(request)
+        responses = [http.client.HTTPResponse(connection) for connection in connections]
+        for response in responses:
+            response.begin()
+        bodies = [response.read() for response in responses]
+    assert any(b"<Code>SlowDown</Code><Message>too many listings" in body for body in bodies), set(bodies)
+    assert {response.status for response in responses} <= {200, 503}
