@@ -38,11 +38,15 @@ The review proposed credits for each group, in reports and append replies. They 
 A share may be an eighth out of date, and one entry may exceed it. So payloads and records each have two levels: one down to which they are granted, and a lower one down to which they are taken.
 
 **The cost** is the one that the review names: a voter without space for records stops its groups' puts, where they used to go on with two copies. That would make a full disk worse than a dead one, so it does not hold
-for a voter that is being replaced, or that is 3 s behind. What remains is a cluster with no other node for the group. Records have 0.25% of a large disk, tens of millions of them, before that happens.
+for a voter that is being replaced, or that is 3 s behind. What remains is a cluster with no other node for the group, or with over 10% of its disks full, where the monitors move no group. Records have 0.25% of a large disk, tens of millions of them, before that happens.
+On stores of 20 MB it takes seconds: with two of ten disks filled, 304 puts failed and the same clients' reads waited up to 5 s. The old code failed none, and kept those groups on two copies.
 
 **Not deleted: the skipping of records in a catch-up.** A member that was down granted nothing, and may return to more records than fit. It could drop payloads to make room, but those may be last copies.
 
 **A full primary** goes on with the credit of admitted payloads while both followers have space. The monitors replace it meanwhile. Storing no payload on the primary would need no credit, but changes which acknowledgements count.
+
+**Wrong guess: that this was enough.** A filled disk usually has garbage, so it is not full, and no monitor replaces it. The other two voters' credit kept it supplied with writes, its collection never caught up in 1 MB,
+and the first version stalled for 2 to 6 s on a busy machine. Such a store now reports itself as slow once it has no credit for admitted payloads, and its primaries use the credit of records until they are moved. Only a full voter's credit for records stops puts.
 
 The allowances for `.reclaim` puts, 32 and 4 KiB for each group and term, became the credits of admitted payloads and records.
 

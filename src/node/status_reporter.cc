@@ -31,10 +31,12 @@ StatusReporter::StatusReporter(const NodeOptions& options, Incarnation incarnati
 NodeStatus StatusReporter::MakeStatus() const {
   const StoreStatistics statistics = store_.GetStatistics();
   const StoreIdentity identity = store_.GetIdentity();
+  // Rule K: only the credit of other voters lets writes outrun this store's garbage collection so far.
+  const bool is_outrun = store_.GetSpaceState() == SpaceState::kNormal && !store_.HasCredit(SpaceUse::kPayload);
   return {.incarnation = incarnation_,
           .map_epoch = map_.epoch,
           .durable_sequence = store_.GetDurableSequence(),
-          .slow = slow_disk_detector_.IsSlow(clock_.now),
+          .slow = slow_disk_detector_.IsSlow(clock_.now) || is_outrun,
           .stopping = is_stopping_,
           .space = store_.GetSpaceState(),
           .used_bytes = statistics.used_bytes,

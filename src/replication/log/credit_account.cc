@@ -28,9 +28,11 @@ CreditAccount::~CreditAccount() {
 
 ReplyCode CreditAccount::CheckCredit(SpaceUse use, SpaceCost cost) {
   UpdateDebts();
-  // A full primary goes on while the other two voters have space, until the monitors have replaced it.
-  Answer answer =
-      std::max(CheckOwnStore(use == SpaceUse::kNewPayload ? SpaceUse::kPayload : use), CheckPair(use, cost));
+  // A primary without space goes on while the other two voters have some, until the monitors have replaced it. If it
+  // has garbage, it may use what its groups as a follower leave.
+  const bool has_garbage = replica_.context.store.GetSpaceState() == SpaceState::kNormal;
+  const SpaceUse own_use = use != SpaceUse::kNewPayload ? use : has_garbage ? SpaceUse::kRecord : SpaceUse::kPayload;
+  Answer answer = std::max(CheckOwnStore(own_use), CheckPair(use, cost));
   if (use == SpaceUse::kNewPayload || use == SpaceUse::kNewRecord) answer = std::max(answer, CheckRecordHolders(cost));
   if (answer == Answer::kGranted) return ReplyCode::kOk;
   KASKADE_COVER("credit account: refuse a write");
@@ -117,12 +119,13 @@ CreditAccount::Answer CreditAccount::CheckPair(SpaceUse use, SpaceCost cost) con
   return second_best.value_or(Answer::kLater);
 }
 
-// A voter that is being replaced, or already lacks records, must not stop the group's puts.
+// A voter that is being replaced, already lacks records or only waits for garbage collection must not stop any put.
 CreditAccount::Answer CreditAccount::CheckRecordHolders(SpaceCost cost) const {
   Answer answer = Answer::kGranted;
   if (KASKADE_PLANTED_BUG("ignore_record_credit")) return answer;
   for (const Debt& debt : debts_) {
     if (!debt.has_reached_mark || IsOverdue(debt) || !Contains(replica_.row().targets, debt.member.node)) continue;
+    if (debt.peer->notice.space == SpaceState::kNormal) continue;
     answer = std::max(answer, CheckVoter(*replicator_.FindProgress(debt.member), SpaceUse::kNewRecord, cost));
   }
   return answer;

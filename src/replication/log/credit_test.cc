@@ -114,6 +114,12 @@ TEST_F(CreditTest, PutsWaitForGarbageCollectionAndNoStoreBecomesFull) {
   EXPECT_EQ(Put("old"), ReplyCode::kOk);
 }
 
+TEST_F(CreditTest, OneVoterThatWaitsForGarbageCollectionStopsNoPut) {
+  LimitFreeBytes({2}, kReserveBytes * 9 / 8);
+  for (int count = 0; count < 300; ++count) ASSERT_EQ(Put("old"), ReplyCode::kOk) << count;
+  EXPECT_EQ(cluster_.GetStore(2).GetSpaceState(), SpaceState::kNormal);
+}
+
 // Rule Q: after a fork of the map, such an entry may have been acknowledged.
 TEST_F(CreditTest, TruncatedEntryOfAFullNodeIsQuarantined) {
   cluster_.Isolate(0);
