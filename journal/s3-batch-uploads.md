@@ -31,6 +31,25 @@ A first upload of a part does not rewrite `u/`, so parallel parts never conflict
 | One key `g/UPLOAD`, with or without a bitmap | Two keys | A salvage can drop metadata, which would have turned "the unused parts" into "all parts" of a live object. |
 | No end for `r/` | It stays until its bucket is deleted | That was the promise of 0.2.0, with a test. It costs about 200 bytes for each completion. A third delayed rule could expire it. |
 
+## The time of a part
+
+All figures have 1 ms messages and 8 ms syncs, on a machine that other jobs overloaded. `tests/s3/measure_multipart.py` gives them; docs/performance.md has the runs with 8 clients.
+
+The first version was no faster than 0.2.0: 70 ms against 67. I had assumed that the attempt's write would hide behind the transfer, but a part of up to 1 MiB is buffered, and sent only by its commit. With one client:
+
+| 256 KiB | ms |
+|---|---|
+| A plain put: staging with two syncs, and the entry | 32 |
+| A small put | 14 |
+| A part: two reads, the attempt, the bytes, the part's record | 63 |
+| With the attempt beside the reads and the staging (`Upload::Prepare`), and the bucket's check beside the staging | 50 |
+
+The bound of this protocol is the plain put and the small one, 46 ms there; the target of 42 ms needs both at their best. What remains above it is the read of `u/`, which yields the checksum algorithm and refuses a body early.
+The algorithm could go into the upload ID. To get below the bound, the part's record would have to be written beside the bytes, and a completion would have to check every part.
+
+After an isolation a few parts took 160 to 215 ms. Plain puts of 256 KiB did the same (145 to 158 ms), so it is the native upload, which waits for all three voters until it suspects one, for 150 ms at most. The threshold of
+suspicion follows the jitter of replies, and on a quiet machine such uploads have met the target. I have not confirmed that for parts.
+
 ## Options rejected
 
 - Writing the attempt and the bytes at once saves a sync for parts that arrive within 13 ms. But then an ordinary crash leaks a part, and real parts have 5 MiB, which hides the attempt's write.
@@ -38,5 +57,6 @@ A first upload of a part does not rewrite `u/`, so parallel parts never conflict
 
 ## Bugs found
 
+- I had noticed that an entry's side records apply even if its payload is lost (rule O), and dismissed it as an old limit. A tester showed that it collected the parts of the retained previous object.
 - A completion or ListParts that paused for a grace period after its bucket's deletion could find `u/` without its parts, which the sweeper deletes first, and answer `InvalidPart`. A planted bug that removed that grace period showed it. The check after the listing now includes the bucket.
 - The restore of a quarantine recognized internal S3 records by the prefix `.s3/`, which routed keys lack. It would have restored garbage records.

@@ -17,6 +17,9 @@ Only a committed record deletes anything, so no lineage is consulted, and `trust
 An abort also deletes the finished parts at once, as before, since a full cluster needs that space now. It leaves the attempts: one may still be writing its bytes, and its record must outlive that write.
 The planted bug `s3_abort_deletes_attempts` shows the leak.
 
+With a grace period and an interval of 1 s, the parts of 20 deleted objects were gone after 5.8 s beside 2,000 live objects, and after 9.0 s beside 20,000, on an overloaded machine. That gateway had just been started with
+a new grace period, so each time it first handled the garbage records of all those completions.
+
 ## The one leak
 
 Bytes that are written after the collection have no record. Their gateway then fails to commit the part, and deletes them itself. If it crashes first, they stay until the bucket is deleted. A gateway checks the upload again

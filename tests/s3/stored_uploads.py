@@ -41,6 +41,17 @@ def kill_after_next_write(cluster: Cluster, send_request: Callable[[Any], object
     cluster.wait_until_clean()
 
 
+def apply_next_write(cluster: Cluster, send_request: Callable[[Any], object]) -> None:
+    """The entry that is appended first may be that of a takeover, which the slow disks cause."""
+
+    def list_versions() -> list[bytes]:
+        return [cluster.run("ls", prefix, "--json").stdout for prefix in (".s3/m/", ".s3/o/")]
+
+    versions = list_versions()
+    while list_versions() == versions:
+        kill_after_next_write(cluster, send_request)
+
+
 def write_uploads(cluster: Cluster, s3: Any) -> None:
     """Requires: `cluster` has one group, and no gateway sweeps it. The object "state" tells the check what it wrote."""
     s3.create_bucket(Bucket=BUCKET)
@@ -55,7 +66,7 @@ def write_uploads(cluster: Cluster, s3: Any) -> None:
     s3.abort_multipart_upload(**name_upload(completions["aborted"]))
     for key, write_count in INTERRUPTED_KEYS.items():
         for _ in range(write_count):
-            kill_after_next_write(cluster, lambda client: client.complete_multipart_upload(**completions[key]))
+            apply_next_write(cluster, lambda client: client.complete_multipart_upload(**completions[key]))
     head = s3.head_object(Bucket=BUCKET, Key="completed")
     state = {"completions": completions, "etag": head["ETag"], "modified": head["LastModified"].timestamp()}
     s3.put_object(Bucket=BUCKET, Key="state", Body=json.dumps(state).encode())

@@ -79,7 +79,7 @@ def test_uploads_of_the_release_are_converted(select_release, start_cluster, mon
         patch.setattr("s3.endpoint.BINARY", BINARIES["old"])
         with run_gateway(cluster, NO_SWEEP) as (endpoint, _):
             write_uploads(cluster, endpoint.create_client())
-    assert b"s3.tentative" in cluster.run("ls", ".s3/o/", "--json").stdout
+    assert b"s3.tentative".hex() in cluster.run("ls", ".s3/o/", "--json").stdout.decode()
     upgrade_servers(cluster, select_release)
     cluster.run("finish-upgrade", "--yes")
     with run_gateway(cluster, NO_SWEEP) as (endpoint, _):

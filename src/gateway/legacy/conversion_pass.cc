@@ -93,8 +93,9 @@ Task<bool> ConversionPass::ConvertUploads(std::span<const ObjectInfo> entries) {
     }
   };
   co_await RunConcurrently(storage_.GetExecutor(), groups.size(), convert_upload);
-  if (!last_error.empty()) spdlog::warn("S3 conversion: the next pass repeats an upload: {}", EscapeText(last_error));
-  co_return last_error.empty();
+  const bool has_failed = !last_error.empty();
+  if (has_failed) spdlog::warn("S3 conversion: the next pass repeats an upload: {}", EscapeText(last_error));
+  co_return !has_failed;
 }
 
 }  // namespace kaskade::gateway::legacy

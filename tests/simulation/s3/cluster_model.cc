@@ -159,7 +159,8 @@ Result<Version> ClusterModel::ApplyWrite(uint32_t caller, const Write& write) {
   return result;
 }
 
-void ClusterModel::StartFeedRead(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done) {
+void ClusterModel::StartFeedRead(FeedQuery query, uint32_t limit, const FeedFilter& filter,
+                                 const Callback<Result<FeedPage>>& done) {
   environment_.Schedule(environment_.DrawMessageDelay(), [=, this] {
     const Group& group = groups.at(query.group);
     if (DrawFailure(group)) return SendReply<FeedPage>(done, Status(StatusCode::kUnavailable, "injected"));

@@ -42,7 +42,7 @@ class ClusterModel {
   void StartRead(uint32_t caller, std::string key, Callback<Result<Object>> done);
   void StartWrite(uint32_t caller, Write write, Callback<Result<Version>> done);
   void StartListing(uint32_t caller, ListOptions options, Callback<Result<ListPage>> done);
-  void StartFeedRead(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done);
+  void StartFeedRead(FeedQuery query, uint32_t limit, const FeedFilter& filter, const Callback<Result<FeedPage>>& done);
 
   KeyLocation Locate(const std::string& key) const;
 

@@ -280,7 +280,7 @@ void GatewayProcess::ListFeedGroups(HashRange range, Callback<Result<std::vector
 }
 
 void GatewayProcess::ReadFeedPage(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done) {
-  if (!CheckCancellation(done)) cluster_.StartFeedRead(query, limit, std::move(filter), std::move(done));
+  if (!CheckCancellation(done)) cluster_.StartFeedRead(query, limit, filter, done);
 }
 
 std::shared_ptr<Upload> GatewayProcess::StartUpload(std::string key) {
