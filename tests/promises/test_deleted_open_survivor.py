@@ -39,7 +39,7 @@ def move_payload(cluster, payload):
 
 @pytest.mark.parametrize("deletes_file", [False, True])
 def test_payloads_moved_after_the_deletion_are_readable(start_cluster, deletes_file):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     first_value = os.urandom(1000)
     cluster.put_object("first", first_value)
     write_garbage(cluster)

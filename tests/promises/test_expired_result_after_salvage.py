@@ -19,7 +19,7 @@ from promises.test_truncated_entries_limits import read_restored_value, read_val
 
 @pytest.mark.parametrize("is_expired", [False, pytest.param(True, marks=requires_rounds)])
 def test_salvage_keeps_an_acknowledged_put_whose_result_expired(start_cluster, is_expired):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
     with BulkClient(cluster) as client:

@@ -19,7 +19,7 @@ from promises.test_unproven_truncation_after_salvage import catch_up_and_salvage
 @requires_rounds
 @pytest.mark.parametrize("has_earlier_write", [True, False])
 def test_salvage_omits_the_truncated_first_put_of_a_group(start_cluster, has_earlier_write):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
     with BulkClient(cluster, timeout_s=1) as client:

@@ -21,7 +21,7 @@ REFUSED_VALUE = b"never committed"
 
 @pytest.mark.parametrize("is_retried", [False, True])
 def test_salvage_omits_a_put_whose_retry_was_refused(start_cluster, is_retried):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
     cluster.put_object("first", b"value")

@@ -23,7 +23,7 @@ BLOB_EXPIRY_S = 300
 @requires_rounds
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_declare_lost_keeps_an_acknowledged_blob_of_a_full_voter(start_cluster, is_replaced):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
     cluster.put_object("filler", bytes(33_000_000))

@@ -57,7 +57,7 @@ def list_keys(cluster):
 
 
 def move_primary(cluster, node):
-    """Restarts each primary until `node` succeeds it. If `node` has flapped, that can take its whole probation."""
+    """Restarts each primary until `node`, which must be the preferred one, succeeds it. That can take its probation."""
     deadline = time.monotonic() + 600
     while (primary := cluster.run_json("locate", "key")["primary"]) != node:
         assert time.monotonic() < deadline, f"timeout: node {node} is not the primary"

@@ -76,7 +76,7 @@ def retry_truncated_put(cluster, path):
 
 @pytest.mark.parametrize("is_full", [False, True])
 def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(start_cluster, tmp_path, is_full):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     for index in range(4):  # The throttled pulls do not get past these.
         cluster.put_object(f"backlog-{index}", os.urandom(BLOB_BYTES))
     cluster.wait_until_clean()
@@ -121,7 +121,7 @@ def assert_declare_lost_omits_truncated_puts(cluster):
 
 
 def test_declare_lost_omits_puts_whose_truncation_was_collected(start_cluster):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     cluster.put_object("live", os.urandom(100_000))  # Keeps the first segment from being collected.
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
@@ -140,7 +140,7 @@ def test_declare_lost_omits_puts_whose_truncation_was_collected(start_cluster):
 
 @pytest.mark.parametrize("keeps_later_batches", [False, True])
 def test_declare_lost_omits_puts_whose_truncation_is_in_a_lost_batch(start_cluster, keeps_later_batches):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     truncate_puts(cluster, HOLDER, OTHERS, [f"truncated/{index}" for index in range(16)])
     for value in [b"value"] * 20 + [MARKER]:  # No later record has the index of a truncated put.
         cluster.put_object("marker", value)
@@ -155,7 +155,7 @@ def test_declare_lost_omits_puts_whose_truncation_is_in_a_lost_batch(start_clust
 
 
 def test_second_salvage_omits_puts_that_the_first_rebuild_erased(start_cluster):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
     cluster.put_object("marker", MARKER)

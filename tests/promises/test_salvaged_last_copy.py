@@ -77,9 +77,9 @@ def store_values(cluster):
 
 @pytest.mark.parametrize("damage, has_truncated_puts", [("index", False), ("index", True), ("batch", True)])
 def test_rebuild_keeps_the_last_payloads(start_cluster, damage, has_truncated_puts):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
-    values = store_values(cluster)
     holder, others = 0, [1, 2]
+    cluster = start_cluster(nodes=3, groups=1, primary=holder, capacity_bytes=CAPACITY_BYTES)
+    values = store_values(cluster)
     if damage == "index":
         # The first segment names the group's blob directory.
         collect_segments(cluster, holder, MARKER, values["inline"])

@@ -24,7 +24,7 @@ REASON = "only the end of the catch-up drops the entry that uses the blob"
     "blob_bytes", [2_000_000, pytest.param(29_000_000, marks=mark_known_issue(REASON, is_certain=False))]
 )
 def test_former_primary_frees_the_blob_of_a_discarded_put(start_cluster, tmp_path, blob_bytes):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     apply_faults(cluster, "stop", HOLDER)
     cluster.start(capacity_bytes=HOLDER_CAPACITY_BYTES)  # Applies only to the stopped node.
     cluster.start(capacity_bytes=CAPACITY_BYTES)  # For the restarts of OTHERS.

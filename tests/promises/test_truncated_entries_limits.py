@@ -45,7 +45,7 @@ def move_payload(cluster, payload):
 
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_salvage_keeps_an_acknowledged_put_that_a_catch_up_replaced(start_cluster, is_replaced):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
     with BulkClient(cluster) as client:
@@ -75,7 +75,7 @@ def test_salvage_keeps_an_acknowledged_put_that_a_catch_up_replaced(start_cluste
 
 @pytest.mark.parametrize("moves_tail", [False, True])
 def test_salvage_omits_a_truncated_put_that_garbage_collection_moved(start_cluster, moves_tail):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
     keys = [f"key-{index}" for index in range(8)]
@@ -108,7 +108,8 @@ def test_salvage_omits_a_truncated_put_that_garbage_collection_moved(start_clust
 @pytest.mark.parametrize("is_evicted", [False, True])
 def test_salvage_omits_a_truncated_delete(start_cluster, is_evicted):
     cluster = start_cluster(
-        nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES, eviction_delay_ms=2000 if is_evicted else 60_000
+        nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES,
+        eviction_delay_ms=2000 if is_evicted else 60_000
     )
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)

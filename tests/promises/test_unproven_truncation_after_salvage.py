@@ -58,7 +58,7 @@ def truncate_write_of_replaced_key(cluster, kind):
 @pytest.mark.parametrize("is_expired", [False, pytest.param(True, marks=requires_rounds)])
 @pytest.mark.parametrize("kind", ["put", "delete"])
 def test_salvage_omits_a_truncated_write_of_a_replaced_key(start_cluster, kind, is_expired):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     truncate_write_of_replaced_key(cluster, kind)
     write_other_key(cluster, is_expired)
     catch_up_and_salvage(cluster)
@@ -67,7 +67,7 @@ def test_salvage_omits_a_truncated_write_of_a_replaced_key(start_cluster, kind, 
 
 
 def test_salvage_quarantines_a_put_when_no_trace_of_its_truncation_remains(start_cluster):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     truncate_write_of_replaced_key(cluster, "put")
     catch_up_and_salvage(cluster)
     assert read_value(cluster, "victim") == b"acknowledged-1"
@@ -77,7 +77,7 @@ def test_salvage_quarantines_a_put_when_no_trace_of_its_truncation_remains(start
 
 @pytest.mark.parametrize("is_expired", [False, pytest.param(True, marks=requires_rounds)])
 def test_salvage_keeps_an_acknowledged_put_whose_tombstone_was_purged(start_cluster, is_expired):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES, eviction_delay_ms=2000)
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES, eviction_delay_ms=2000)
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
     with BulkClient(cluster) as client:
