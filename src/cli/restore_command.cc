@@ -4,16 +4,21 @@
 #include "cli/object_format.h"
 #include "kaskade/blocking.h"
 #include "map/retained_key.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
 
 Result<ObjectInfo> FindRetainedValue(Client& client, const ObjectInfo& current) {
-  const ListOptions options{
-      .prefix = MakeRetainedKeyPrefix(current.key, current.version), .limit = 1, .hash = GetKeyHash(current.key)};
-  const auto page = WaitForCallback<Result<ListPage>>([&](auto done) { client.List(options, done); });
-  KASKADE_RETURN_IF_ERROR(page.status());
-  if (!page->objects.empty()) return page->objects.front();
+  // A value that was retained before cluster version 3 has no mark.
+  for (const std::string_view mark : {GetRetainedKeyMark(current.key), std::string_view()}) {
+    const ListOptions options{.prefix = MakeRetainedKeyPrefix(current.key, current.version).append(mark),
+                              .limit = 1,
+                              .hash = GetKeyHash(current.key)};
+    const auto page = WaitForCallback<Result<ListPage>>([&](auto done) { client.List(options, done); });
+    KASKADE_RETURN_IF_ERROR(page.status());
+    if (!page->objects.empty()) return page->objects.front();
+  }
   return MakeError(StatusCode::kConditionFailed, "no value is retained for the current version, {}",
                    FormatVersion(current.version));
 }

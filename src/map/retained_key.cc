@@ -12,8 +12,9 @@ std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position) {
   return fmt::format("{}{}/{}/{:016x}/", kRetainedKeyPrefix, position.index, position.term, GetKeyHash(key));
 }
 
-std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosition position) {
-  const std::string prefix = MakeRetainedKeyPrefix(key, position);
+std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosition position, std::string_view mark) {
+  std::string prefix = MakeRetainedKeyPrefix(key, position);
+  if (map.HasVersion(ClusterVersion::kUpgradedClients)) prefix += mark;
   const GroupId group = map.GetGroupOfKey(key);
   for (uint64_t suffix = 0;; ++suffix) {
     std::string candidate = prefix + std::to_string(suffix);

@@ -17,8 +17,9 @@ inline bool IsRetainedKey(std::string_view key) { return key.starts_with(kRetain
 
 // Returns the start of the key that retains what version `position` of `key` has replaced.
 std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position);
-// Returns that whole key, which is in the group of `key`. From cluster version 3 it ends in `/0`.
-std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosition position);
+// Returns that whole key, which is in the group of `key`. From cluster version 3 it continues with `mark` and `0`.
+// Requires: `mark` has no slash.
+std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosition position, std::string_view mark);
 // Rule L. Returns the key whose tombstone shows that the unused `blob` was released. No client reads it.
 std::string MakeReleasedBlobKey(RequestId blob);
 // Returns the index of the `position` that `retained_key` was made from, or nothing if it is malformed.

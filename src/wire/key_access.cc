@@ -4,10 +4,13 @@
 
 #include "base/status.h"
 #include "kaskade/batch.h"
+#include "map/retained_key.h"
 #include "wire/batch_rules.h"
 
 namespace kaskade {
 namespace {
+
+constexpr std::string_view kRetainedS3Mark = ".s3-";
 
 bool IsRestricted(PeerId sender, const ClusterMap& map) {
   return sender.role == Role::kClient && !IsGateway(sender) && map.HasVersion(ClusterVersion::kUpgradedClients);
@@ -32,8 +35,11 @@ std::string_view FindS3Prefix(std::string_view key) {
       return key.substr(0, outer_prefix.size() + kS3KeyPrefix.size());
     }
   }
-  return {};
+  const size_t position = IsRetainedKey(key) ? key.find(kRetainedS3Mark) : std::string_view::npos;
+  return position == std::string_view::npos ? std::string_view() : key.substr(0, position + kRetainedS3Mark.size());
 }
+
+std::string_view GetRetainedKeyMark(std::string_view key) { return IsS3Key(key) ? kRetainedS3Mark : ""; }
 
 bool MayAccessKey(PeerId sender, const ClusterMap& map, std::string_view key) {
   return !IsRestricted(sender, map) || !IsS3Key(key);

@@ -1,13 +1,14 @@
 """A write that loses its only payload does not destroy the acknowledged value before it."""
 
 import contextlib
+import os
 import random
 
 import pytest
 
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
-from cluster.status_codes import CONDITION_FAILED, UNAVAILABLE
+from cluster.status_codes import CONDITION_FAILED, PERMISSION_DENIED, UNAVAILABLE
 from promises.clients import NativeClient, create_payload
 from promises.faults import apply_faults, apply_monitor_faults, give_up_wiped_disks
 from promises.history import Outcome
@@ -15,6 +16,7 @@ from promises.stores import list_segments
 
 LOST_VALUE = random.Random(1).randbytes(4096)
 PREVIOUS_VALUE = random.Random(2).randbytes(3_000_000)
+S3_KEY_HASH = "b61100b0ed0178fe"  # Of ".s3/o/clips/1/key".
 
 
 def find_segments(cluster, node, payload=LOST_VALUE):
@@ -32,9 +34,9 @@ def get_voters(cluster):
     return sorted(row["voters"], key=lambda node: node != row["primary"])
 
 
-def lose_write(cluster, damaged_node, wiped_node, restarted_nodes=(0, 1, 2)):
-    """Sends a put of "key" that cannot commit, damages it on `damaged_node`, and wipes `wiped_node`."""
-    assert cluster.run("put", "key", "-", "--timeout-s", 1.5, stdin=LOST_VALUE, check=False).returncode != 0
+def lose_write(cluster, damaged_node, wiped_node, restarted_nodes=(0, 1, 2), key="key"):
+    """Sends a put of `key` that cannot commit, damages it on `damaged_node`, and wipes `wiped_node`."""
+    assert cluster.run("put", key, "-", "--timeout-s", 1.5, stdin=LOST_VALUE, check=False).returncode != 0
     segments = wait_until(lambda: find_segments(cluster, damaged_node), f"node {damaged_node} has written the put")
     apply_faults(cluster, "kill", 0, 1, 2)
     zero_payload(segments, LOST_VALUE)
@@ -97,6 +99,28 @@ def test_operator_restores_the_value_before_a_write_of_unknown_outcome(start_clu
     assert cluster.get_object("key") == value
     assert cluster.run_json("head", "key")["metadata"] == {"type": "clip"}
     cluster.wait_until_clean()
+
+
+@pytest.mark.parametrize("index_servers", [0, 1])
+def test_client_key_cannot_reach_the_retained_value_of_an_s3_object(start_cluster, index_servers):
+    cluster = start_cluster(nodes=3, groups=1, index_servers=index_servers)
+    key, retained_prefix = ".s3/o/clips/1/key", os.fsdecode(b"\xff\xffkaskade-retained/")
+    cluster.put_object(key, b"secret")
+    cluster.wait_until_clean()
+    primary, holder, intact_node = get_voters(cluster)
+    apply_faults(cluster, "pause", intact_node)
+    cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60000)
+    lose_write(cluster, damaged_node=holder, wiped_node=primary, key=key)
+    give_up_wiped_disks(cluster)
+    assert cluster.run_json("restore-previous", key, "--dry-run")["size"] == 6
+    assert cluster.run("ls", retained_prefix).stdout == b""
+    term, index = cluster.run_json("head", key)["version"].split(".")
+    retained_key = f"{retained_prefix}{index}/{term}/{S3_KEY_HASH}/.s3-0"
+    assert cluster.run("--admin", "get", retained_key, "-").stdout == b"secret"
+    for arguments in (("get", retained_key, "-"), ("rm", retained_key), ("ls", retained_key[:-1])):
+        assert cluster.run(*arguments, check=False).returncode == PERMISSION_DENIED
+    cluster.run("restore-previous", key)
+    assert cluster.get_object(key) == b"secret"
 
 
 def test_restore_previous_needs_only_the_group_of_its_key(start_cluster):

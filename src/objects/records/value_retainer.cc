@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "map/retained_key.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 
@@ -110,7 +111,7 @@ bool ValueRetainer::PollCopy(const ObjectRecord& record) {
       KASKADE_COVER("peering: retain the value before a lost write");
       // With this result, a later peering commits the entry only together with the no-op that follows it.
       LogEntry copy{.record = value, .result = StatusCode::kOutcomeUnknown};
-      copy.record.key = MakeRetainedKey(context.map, record.key, record.position);
+      copy.record.key = MakeRetainedKey(context.map, record.key, record.position, GetRetainedKeyMark(record.key));
       copy.record.blob = task.copier->target_blob();
       copy.request = copy.record.blob.value_or(RequestId{});
       if (!copy.record.blob) copy.payload = task.copier->GetInlinePayload();
