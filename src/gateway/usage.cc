@@ -9,7 +9,7 @@ namespace kaskade::gateway {
 
 std::optional<BucketUsage> MeasureUsage(const ObjectInfo& info) {
   const std::string& key = info.key;
-  if (IsRoutedKey(key) || IsRetainedKey(key)) return std::nullopt;
+  if (key.starts_with(kRoutedKeyPrefix) || IsRetainedKey(key)) return std::nullopt;
   if (!key.starts_with(kS3KeyPrefix)) return BucketUsage{"", 1, info.size};
   if (key.starts_with(kBucketPrefix) && HasRecord(info)) return BucketUsage{ExtractBucketName(key)};
   if (!key.starts_with(kObjectPrefix)) return std::nullopt;

@@ -63,7 +63,7 @@ std::string_view FindGarbageKey(std::string_view key, std::string_view metadata)
 
 bool IsKeyHidden(const ClusterMap& map, std::string_view key, std::string_view prefix) {
   if (IsRetainedKey(key)) return !IsRetainedKey(prefix);
-  return (IsGroupLocalKey(key) || (IsRoutedKey(key) && !prefix.starts_with(kRoutedKeyPrefix))) &&
+  return (IsGroupLocalKey(key) || (key.starts_with(kRoutedKeyPrefix) && !prefix.starts_with(kRoutedKeyPrefix))) &&
          map.HasVersion(ClusterVersion::kUpgradedClients);
 }
 

@@ -70,12 +70,18 @@ class BulkClient:
 
     def list_keys(self, limit: int = 1000) -> list[bytes]:
         """Returns the keys of the first page instead of the result code. Raises OSError if the listing fails."""
-        page, empty = ctypes.POINTER(CListPage)(), (b"", ctypes.c_size_t(0))
-        if self.library.kaskade_list(self.handle, *empty, *empty, limit, ctypes.byref(page)) != 0:
+        return self.list_page(b"", b"", limit)[0]
+
+    def list_page(self, prefix: bytes, start_after: bytes, limit: int) -> tuple[list[bytes], bool]:
+        """Like list_keys, and also returns whether the page is truncated."""
+        page = ctypes.POINTER(CListPage)()
+        arguments = (prefix, ctypes.c_size_t(len(prefix)), start_after, ctypes.c_size_t(len(start_after)), limit)
+        if self.library.kaskade_list(self.handle, *arguments, ctypes.byref(page)) != 0:
             raise OSError(self.library.kaskade_last_error().decode())
         keys = [read_key(page.contents.objects[index]) for index in range(page.contents.object_count)]
+        is_truncated = bool(page.contents.truncated)
         self.library.kaskade_free(page)
-        return keys
+        return keys, is_truncated
 
     def get_object(self, key: bytes) -> Optional[bytes]:
         """Returns the value instead of the result code, or None if the get fails."""
