@@ -15,7 +15,7 @@ import shutil
 import sys
 import time
 from pathlib import Path
-from typing import Any, Iterator, Optional
+from typing import Any, Callable, Iterator, Optional, TypeVar
 
 from cluster.harness import RECOVERY_ACTIONS, Cluster
 
@@ -25,10 +25,12 @@ MONITOR_TARGETS = ["monitor:0", "monitor:1", "monitor:2"]
 MIN_SNAPSHOT_AGE_S = 2.5
 VOTER_EVICTION_S = 33
 
+P = TypeVar("P", bound="Planner")
+
 
 @dataclasses.dataclass(frozen=True)
 class Step:
-    """A fault, or with the action "wait-clean" a wait, that runs `delay_s` after the previous step."""
+    """A fault, or the command "wait-clean", "drain" or "add", that runs `delay_s` after the previous step."""
 
     delay_s: float
     action: str
@@ -211,8 +213,8 @@ def list_target_processes(cluster: Cluster, target: str, rack_count: int) -> set
     if kind == "rack":
         nodes = {name: int(parts[2]) for name, parts in names.items() if parts[0] == "node"}
         return {name for name, node in nodes.items() if node % rack_count == int(index)}
-    kinds = {"node": ["node"], "monitor": ["monitor", "etcd"], "all": ["node", "monitor", "etcd"]}[kind]
-    return {name for name, parts in names.items() if parts[0] in kinds and index in ("", "leader", parts[2])}
+    kinds = ["monitor", "etcd"] if kind == "monitor" else [kind]
+    return {name for name in names if kind == "all" or names[name][0] in kinds and index in ("leader", names[name][2])}
 
 
 def run_episode(cluster: Cluster, steps: list[Step], rack_count: int) -> None:
@@ -225,6 +227,8 @@ def run_episode(cluster: Cluster, steps: list[Step], rack_count: int) -> None:
             print(f"  {time.strftime('%H:%M:%S')} {step.action} {step.target} {step.options or ''}", flush=True)
         if step.action == "wait-clean":
             cluster.wait_until_clean()
+        elif step.action in ("drain", "add"):
+            cluster.run(step.action, step.target)
         elif step.action:
             cluster.apply_fault(step.action, step.target, **step.options)
         if step.action in FATAL_ACTIONS:
@@ -244,8 +248,8 @@ def run_round(cluster: Cluster, planner: Planner, episode_count: int) -> dict[st
     return report
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def run_campaign(text: str, create_planner: Callable[..., P], run_one_round: Callable[[Cluster, P, int], Any]) -> int:
+    parser = argparse.ArgumentParser(description=text, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--duration-s", type=float, default=3600, help="start no round after this time (default 3600)")
     parser.add_argument("--seed", type=int, default=1, help="seed of the first round; later rounds count up")
     parser.add_argument("--episodes", type=int, default=12, help="episodes in a round (default 12)")
@@ -254,11 +258,11 @@ def main() -> int:
     deadline = time.monotonic() + arguments.duration_s
     seed = arguments.seed
     while True:
-        planner = Planner(seed, allow_long_outages=True)
+        planner = create_planner(seed, allow_long_outages=True)
         print(f"seed {seed}: {planner.cluster_options}, {planner.read_policy} reads", flush=True)
         with Cluster() as cluster:
             try:
-                report = run_round(cluster, planner, arguments.episodes)
+                report = run_one_round(cluster, planner, arguments.episodes)
             except AssertionError as error:
                 directory = arguments.output_directory / f"seed-{seed}"
                 status = cluster.run("status", check=False).stdout.decode(errors="replace")
@@ -273,4 +277,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(run_campaign(__doc__, Planner, run_round))

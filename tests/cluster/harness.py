@@ -4,6 +4,7 @@ KASKADE_BINARY names the program (default: the release build). KASKADE_TEST_DIRE
 clusters (default: /dev/shm).
 """
 
+import collections
 import contextlib
 import json
 import os
@@ -23,6 +24,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 TESTED_BINARY = Path(os.environ.get("KASKADE_BINARY", REPOSITORY / "build/release/bin/kaskade"))
 BINARY = TESTED_BINARY  # The fixture `select_release` changes it.
 TIMEOUT_S = 120
+UNAVAILABLE_CAUSE = "cluster unavailable until the deadline; not applied"  # In a report's `failures_by_cause`.
 DEFAULT_LOAD = {
     "ops_per_s": 300,
     "preload_objects": 200,
@@ -94,8 +96,12 @@ def read_environment_file(path: Path) -> dict[str, str]:
     return dict(line.split("=", 1) for line in path.read_text().splitlines())
 
 
-def assert_no_errors(report: dict[str, Any], allow_no_space: bool = False) -> None:
-    failures = [cause for cause in report["failures_by_cause"] if not (allow_no_space and "space" in cause)]
+def assert_no_errors(report: dict[str, Any], allow_no_space: bool = False, allow_outage: bool = False) -> None:
+    """With `allow_outage`, listings may fail as unavailable, since they do not wait for a group."""
+    counts = collections.Counter(report["failures_by_cause"])
+    if allow_outage:
+        counts[UNAVAILABLE_CAUSE] -= report["failed_listings"]
+    failures = [cause for cause, count in counts.items() if count != 0 and not (allow_no_space and "space" in cause)]
     assert report["violations"] == 0 and not failures, (report["failures_by_cause"], report["errors"])
 
 
@@ -245,7 +251,7 @@ class Cluster:
 
     @contextlib.contextmanager
     def run_verified_load(
-        self, *arguments: str, allow_no_space: bool = False, **load: object
+        self, *arguments: str, allow_no_space: bool = False, allow_outage: bool = False, **load: object
     ) -> Iterator[dict[str, Any]]:
         """Keeps load on the cluster during the `with` block, and then asserts 0 violations and 0 failed requests.
 
@@ -265,6 +271,6 @@ class Cluster:
             process.send_signal(signal.SIGINT)  # Ends the load early; the final read and the check still run.
             assert process.wait(2 * TIMEOUT_S) == 0, log_path.read_text()
             report.update(json.loads(report_path.read_text()))
-            assert_no_errors(report, allow_no_space)
+            assert_no_errors(report, allow_no_space, allow_outage)
         finally:
             kill_child(process)

@@ -1,5 +1,6 @@
 """Helpers for tests of clusters with index servers."""
 
+import json
 import re
 
 from cluster.bulk_client import BulkClient, count_codes, run_requests
@@ -35,3 +36,18 @@ def assert_contents(cluster, keys):
     assert list_keys(cluster) == sorted(keys)
     wait_until(lambda: cluster.run_json("usage")["exact"], "the usage is exact")
     assert cluster.run_json("usage")["native"] == {"objects": len(keys), "bytes": 5 * len(keys)}
+
+
+def set_tombstone_retention(cluster, entry_count, **start_options):
+    """Restarts the cluster."""
+    cluster.stop()
+    cluster.config_path.write_text(f"tombstone_retention_entries = {entry_count}\n" + cluster.config_path.read_text())
+    cluster.start(**start_options)
+
+
+def write_config_with_servers(cluster, name, addresses):
+    """Returns the path of a configuration for a client that knows only these index servers."""
+    path = cluster.directory / name
+    setting = f"index_servers = {json.dumps(addresses)}" if addresses else ""
+    path.write_text(re.sub(r"index_servers = \[[^]]*\]", setting, cluster.config_path.read_text()))
+    return path

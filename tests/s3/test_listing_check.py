@@ -39,7 +39,7 @@ def expect_violations(cluster, directory, interface, keys):
     """Runs only listings during the `with` block. It yields a function that waits for a page that starts later."""
     load = {"duration_s": 3600, "concurrency": 1, "preload_objects": 1, "mix": {"list": 1}}
     (directory / "workload").write_text(json.dumps({"load": load}))
-    options = ("--run-id=42", "--interface", interface, "--history", directory / "history", "--json", directory / "json")
+    options = ("--run-id=42", f"--interface={interface}", f"--history={directory}/history", f"--json={directory}/json")
     process = start_bench(directory / "log", "-c", cluster.config_path, "bench", directory / "workload", *options)
 
     def wait_for_page():

@@ -191,6 +191,7 @@ Json BuildReport(const Workload& workload, const RunRecord& record, const CheckR
   const IntervalSummary normal(workload.load, record, record.load_start_ns, FindFirstDisturbance(workload, record));
   const uint64_t lag_p99_ns = ComputeLagP99Ns(record);
   uint64_t failed_count = 0;
+  uint64_t failed_listing_count = 0;
   std::map<std::string, uint64_t> failure_counts;
   double served_count = 0;  // With the probes, since they cost CPU time too.
   WaitHistograms listings;
@@ -198,6 +199,7 @@ Json BuildReport(const Workload& workload, const RunRecord& record, const CheckR
     if (sample.purpose == Sample::Purpose::kListing) listings.Add(sample);
     if (sample.HasFailed()) {
       ++failed_count;
+      failed_listing_count += sample.purpose == Sample::Purpose::kListing ? 1 : 0;
       ++failure_counts[DescribeStatusCode(sample.code)];
     }
     served_count += sample.IsMeasured() && !sample.HasFailed() && sample.operation.end_ns < record.load_end_ns ? 1 : 0;
@@ -220,6 +222,7 @@ Json BuildReport(const Workload& workload, const RunRecord& record, const CheckR
       {"read_ms", all.waits.reads.FormatSummary()},
       {"write_ms", all.waits.writes.FormatSummary()},
       {"listings", listings.reads.GetCount()},
+      {"failed_listings", failed_listing_count},
       {"list_ms", listings.reads.FormatSummary()},
       {"faults", BuildFaultReports(workload, record)},
       {"failures_by_cause", failure_counts},
