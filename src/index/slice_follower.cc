@@ -45,6 +45,7 @@ std::optional<SliceFollower::GroupIndex> SliceFollower::FindGroup(GroupId group)
 void SliceFollower::HandleReply(NodeId node, FeedPollReply&& reply) {
   if (!rotation_.IsKnown(reply.header.tag) || node >= nodes_.size() || reply.header.code != ReplyCode::kOk) return;
   rotation_.RecordReply(node);
+  if (nodes_[node].watch.IsFromEarlierProcess(reply)) return;
   const Round round =
       KASKADE_PLANTED_BUG("index_counts_polls_by_arrival") ? rotation_.GetNewestRound() : reply.header.tag;
   std::vector<GroupIndex> changed_groups;
@@ -237,7 +238,7 @@ std::optional<FeedQuery> SliceFollower::MakeQuery(NodeId node, GroupId group_id)
   group.page_expiry_time =
       clock_.now + (IsUrgent(node, index) ? options_.urgent_page_timeout : options_.copy_page_timeout);
   ++counters_.page_query_count;
-  return FeedQuery{group_id, group.cursor.position};
+  return group.cursor.MakeQuery(group_id);
 }
 
 void SliceFollower::EndQueries(NodeId node, const std::vector<GroupId>& groups) {

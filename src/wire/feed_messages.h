@@ -30,6 +30,10 @@ struct FeedPage {
   std::vector<ObjectRecord> records;
   bool is_truncated = false;  // It ends at a limit of size or work, before `applied` and the query's `through`.
   uint64_t unix_us = 0;       // The wall clock of the node, in a FeedPageReply.
+  LogPosition last_request;   // The newest committed request through `applied`, or index 0.
+  // Rule F6. The query's `source` if its term is below that of `applied`, and whether it is not of this history.
+  LogPosition checked_source;
+  bool has_forked = false;
 };
 
 // A key of an entry that a voter holds and has not applied.
@@ -54,6 +58,7 @@ struct FeedStatus {
   // tail is too long to be sent whole.
   LogIndex required_index = 0;
   std::vector<TailKey> tail;
+  uint64_t applied_term = 0;
 
   bool operator==(const FeedStatus&) const = default;
 };
@@ -90,6 +95,9 @@ struct FeedQuery {
   GroupId group = 0;
   LogIndex after_index = 0;
   std::optional<LogPosition> through;  // The page ends before the first record with a higher position.
+  // Rule F6: `applied` and `last_request` of the newest page that the consumer has taken.
+  LogPosition source;
+  LogPosition last_request;
 };
 
 // Which records the pages contain. A page's `through_index` advances past the others too.

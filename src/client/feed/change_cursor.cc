@@ -79,7 +79,11 @@ Status ChangeCursor::SetRanges(const std::vector<HashRange>& ranges) {
 
 bool ChangeCursor::HandlePage(Group& group, const FeedPage& page, std::vector<Change>& changes) const {
   if (std::exchange(group.skips_existing, false)) {
-    group.feed = {.range = page.range, .lineage = page.lineage, .position = page.applied.index, .source = page.applied};
+    group.feed = {.range = page.range,
+                  .lineage = page.lineage,
+                  .position = page.applied.index,
+                  .source = page.applied,
+                  .last_request = page.last_request};
     return true;
   }
   const FeedStep step = group.feed.HandlePage(page);

@@ -36,6 +36,7 @@ void ChangeOperation::HandleReply(FeedPollReply&& reply) {
     return;
   }
   ChangeStreamState::Node& node = state_->nodes[reply.member.node];
+  if (node.watch.IsFromEarlierProcess(reply)) return;
   std::vector<GroupId> groups = node.watch.HandleReply(reply);
   if (!node.is_fresh || !node.is_responsive) groups = node.watch.ListGroups();
   node.is_fresh = node.is_responsive = true;
@@ -154,7 +155,7 @@ void ChangeOperation::RequestPages() {
     const NodeId node = sources[group.failure_count % sources.size()];
     const ChangeCursor::Group& cursor = GetCursor(group_id);
     FeedPageRequest request{.tag = CreateTag(),
-                            .queries = {{group_id, cursor.feed.position}},
+                            .queries = {cursor.feed.MakeQuery(group_id)},
                             .limit = cursor.skips_existing ? 0 : std::min(state_->page_size, kMaxFeedPageRecordCount),
                             .filter = {.prefixes = {state_->cursor.prefix}}};
     const TimePoint expiry_time = context_.ComputeResendTime(group.failure_count);
@@ -213,7 +214,9 @@ void ChangeOperation::UpdateTarget(GroupId group_id) {
     }
     // Only a restore of the whole site removes a committed entry without a new lineage.
     ChangeCursor::Group& cursor = GetCursor(group_id);
-    if (cursor.feed.lineage == target.lineage && std::max(first->last_index, second->last_index) < group.known_index) {
+    const bool is_shorter = std::max(first->last_index, second->last_index) < group.known_index;
+    if ((cursor.feed.lineage == target.lineage && is_shorter) || cursor.feed.Contradicts(*first) ||
+        cursor.feed.Contradicts(*second)) {
       ChangeCursor::ResetAfterLoss(cursor, changes_);
       group.known_index = 0;
     }

@@ -13,15 +13,18 @@ FeedStep FeedCursor::HandlePage(const FeedPage& page) {
   if (KASKADE_PLANTED_BUG("feed_ignores_lineage")) lineage = page.lineage;
   const FeedCursor previous = *this;
   FeedStep step;
-  // In one history, a later term has higher indexes. Otherwise an override of the map has abandoned committed entries.
-  const bool has_forked = page.applied.term > source.term && page.applied.index <= source.index;
+  // A restore of the site, or an override of the map, abandons committed entries without a new lineage.
+  const bool has_forked = Contradicts(page.applied) || (page.has_forked && page.checked_source == source);
   if (page.lineage > lineage || has_forked) {
     if (source.index != 0 || lineage != 0) step.reset = FeedReset::kLoss;
     *this = {.range = range, .lineage = page.lineage};
   }
-  if ((page.after_index <= position || KASKADE_PLANTED_BUG("feed_accepts_page_after_gap")) &&
+  const bool is_checked = source.index == 0 || page.applied.term <= source.term || page.last_request == last_request ||
+                          page.checked_source == source;
+  if (is_checked && (page.after_index <= position || KASKADE_PLANTED_BUG("feed_accepts_page_after_gap")) &&
       (page.applied >= source || KASKADE_PLANTED_BUG("feed_accepts_lagging_source"))) {
     source = page.applied;
+    last_request = page.last_request;
     if (position == 0 || KASKADE_PLANTED_BUG("feed_raises_start_index")) start_index = page.applied.index;
     if (page.purge_horizon > std::max(position, start_index) && !KASKADE_PLANTED_BUG("feed_ignores_purge_horizon")) {
       step.reset = FeedReset::kPurge;

@@ -21,18 +21,28 @@ struct FeedStep {
   bool has_changed = false;               // Whether the cursor has.
 };
 
-// A consumer's position in the feed of one group (rules F2 to F5). It does no I/O, and base/codec.h encodes it. A new
+// A consumer's position in the feed of one group (rules F2 to F6). It does no I/O, and base/codec.h encodes it. A new
 // one is `FeedCursor{GetGroupRange(map, group)}`.
 struct FeedCursor {
   // Takes any page of any voter, in any order, also twice. All must have been made with the same filter.
   FeedStep HandlePage(const FeedPage& page);
 
+  FeedQuery MakeQuery(GroupId group) const { return {group, position, std::nullopt, source, last_request}; }
+
+  // Whether no history has both `source` and the committed position `applied`: in one, a later term has higher indexes.
+  bool Contradicts(LogPosition applied) const {
+    if (source.index == 0 || applied.term == source.term) return false;
+    return applied.term > source.term ? applied.index <= source.index : applied.index >= source.index;
+  }
+  bool Contradicts(const FeedStatus& status) const {
+    return status.lineage == lineage && Contradicts(LogPosition{status.applied_term, status.applied_index});
+  }
   // If true, the records so far give the group's exact state after the entry at `position`.
   bool IsComplete() const { return position >= source.index; }
   // Whether that state includes all that the eligible voter of `status` holds, apart from its tail keys with an index
   // above `position`. If it stays false, a page of that voter helps, unless its lineage is lower.
   bool Covers(const FeedStatus& status) const {
-    return IsComplete() && lineage == status.lineage && position >= status.required_index;
+    return IsComplete() && lineage == status.lineage && position >= status.required_index && !Contradicts(status);
   }
   // Rule F5. Requires: `range` contains `child_range`.
   FeedCursor MakeChild(HashRange child_range) const;
@@ -44,6 +54,7 @@ struct FeedCursor {
   LogIndex position = 0;     // The `after_index` of the next query.
   LogIndex start_index = 0;  // The applied index of the page that it took at position 0.
   LogPosition source;        // The highest applied position of a page that it took.
+  LogPosition last_request;  // Of that page.
 };
 
 }  // namespace kaskade

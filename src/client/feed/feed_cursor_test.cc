@@ -49,6 +49,27 @@ TEST(FeedCursorTest, ResetsForAHigherLineageOrAForkAndIgnoresALowerLineage) {
   EXPECT_EQ(cursor.HandlePage(page).reset, FeedReset::kLoss);
 }
 
+TEST(FeedCursorTest, TakesRequestsOfALaterTermOnlyFromAVoterThatHasCheckedItsSource) {
+  FeedCursor cursor;
+  FeedPage page = MakePage(0, 5, 5);
+  page.last_request = page.applied;
+  cursor.HandlePage(page);
+  page = MakePage(5, 9, 9);
+  page.applied = page.last_request = {2, 9};
+  EXPECT_FALSE(cursor.HandlePage(page).has_changed);
+  page.checked_source = cursor.MakeQuery(0).source;
+  EXPECT_EQ(FeedCursor(cursor).HandlePage(page).records.size(), 1);
+  page.has_forked = true;
+  EXPECT_EQ(cursor.HandlePage(page).reset, FeedReset::kLoss);
+}
+
+TEST(FeedCursorTest, CoversNoLogOfItsLengthInAnotherTerm) {
+  const FeedCursor cursor{.position = 5, .source = {2, 5}};
+  for (const uint64_t term : {1, 2, 3}) {
+    EXPECT_EQ(cursor.Covers({.applied_index = 5, .required_index = 5, .applied_term = term}), term == 2);
+  }
+}
+
 TEST(FeedCursorTest, ChildContinuesAndTakesOnlyPagesOfItsOwnRange) {
   FeedCursor parent;
   parent.HandlePage(MakePage(0, 5, 5));

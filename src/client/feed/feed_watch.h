@@ -14,8 +14,10 @@ class FeedWatch {
   explicit FeedWatch(HashRange range = {}) : range_(range) {}
 
   FeedPollRequest MakeRequest(uint64_t tag) const { return {tag, range_, token_}; }
+  // Such a reply does not make the statuses any newer: after a restore of the site, incarnations may be lower.
+  bool IsFromEarlierProcess(const FeedPollReply& reply) const { return reply.token.incarnation < token_.incarnation; }
   // Returns the groups whose status it has replaced or removed. Moves from `reply.statuses`, and leaves `reply.pages`
-  // to the caller. Requires: `reply` has kOk, and answers a request of this object.
+  // to the caller. Requires: `reply` has kOk, answers a request of this object, and is from no earlier process.
   std::vector<GroupId> HandleReply(FeedPollReply& reply);
 
   Member member() const { return member_; }

@@ -1,6 +1,7 @@
 #include "objects/feed/feed_page.h"
 
 #include "base/instrumentation.h"
+#include "replication/log/divergence.h"
 
 namespace kaskade {
 
@@ -17,7 +18,8 @@ FeedPage MakeEmptyPage(const Replica& replica) {
           .lineage = log.lineage(),
           .applied = log.GetPosition(log.commit_index()),
           .purge_horizon = log.purge_horizon(),
-          .through_index = log.commit_index()};
+          .through_index = log.commit_index(),
+          .last_request = GetLastRequest(log)};
 }
 
 ReplyHeader MakeFeedReplyHeader(NodeContext& context, PeerId consumer, uint64_t tag, bool is_queue_full) {

@@ -52,6 +52,7 @@ void FeedPageServer::RunStep(std::shared_ptr<Job> job, size_t limit) {
   if (std::optional<FeedPage> page = StartPage(query)) {
     page->after_index = query.after_index;
     page->unix_us = context_.clock.unix_us;
+    if (query.source.index != 0 && query.source.term < page->applied.term) CheckSource(query, *page);
     if (page->after_index < page->through_index) ScanRecords(*job, limit, *page);
     job->reply.pages.push_back(*std::move(page));
   }
@@ -67,6 +68,18 @@ std::optional<FeedPage> FeedPageServer::StartPage(const FeedQuery& query) const 
   // An interrupted catch-up has replaced records by some past the applied index. A page would omit their keys.
   if (FindCopiedRecord(group->replica()) && !KASKADE_PLANTED_BUG("feed_serves_copied_records")) return std::nullopt;
   return MakeEmptyPage(group->replica());
+}
+
+void FeedPageServer::CheckSource(const FeedQuery& query, FeedPage& page) {
+  poll_cost_ += 2 * ScanBudget::kSeekCost;
+  const GroupSnapshot history{.results = groups_.Find(query.group)->replica().log.ListTermEnds()};
+  page.checked_source = query.source;
+  page.has_forked = FindRequestInHistory(history, query.last_request) == RequestPresence::kAbsent;
+  if (query.last_request.index >= query.source.index) return;
+  // The consumer's history has no request between its two positions.
+  for (const ObjectRecord& record : context_.store.ScanByIndex(query.group, query.last_request.index, 1)) {
+    page.has_forked |= record.position.term > query.source.term && record.position.index <= query.source.index;
+  }
 }
 
 void FeedPageServer::ScanRecords(Job& job, size_t limit, FeedPage& page) {

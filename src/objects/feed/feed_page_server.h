@@ -31,6 +31,8 @@ class FeedPageServer {
   void RunStep(std::shared_ptr<Job> job, size_t limit);
   // Returns nothing unless this node may be the source of `group_id`.
   std::optional<FeedPage> StartPage(const FeedQuery& query) const;
+  // Rule F6.
+  void CheckSource(const FeedQuery& query, FeedPage& page);
   void ScanRecords(Job& job, size_t limit, FeedPage& page);
 
   NodeContext& context_;

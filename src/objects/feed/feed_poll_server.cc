@@ -72,7 +72,8 @@ void FeedPollServer::UpdateGroup(GroupId group_id) {
                 .pending_voters = replica.pending_voters(),
                 .lineage = replica.log.lineage(),
                 .applied_index = replica.log.commit_index(),
-                .last_index = replica.log.last().index},
+                .last_index = replica.log.last().index,
+                .applied_term = replica.log.GetPosition(replica.log.commit_index()).term},
                replica.log.last()};
   }
   std::unique_ptr<RecentChanges>& recent_changes = replica.log.recent_changes;

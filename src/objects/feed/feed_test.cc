@@ -91,6 +91,25 @@ TEST_F(FeedTest, PageEndsAtTheLimitOrTheQueriedPositionAndOmitsFilteredRecords) 
               ElementsAre("a/2"));
 }
 
+TEST_F(FeedTest, VoterTellsWhetherASourceOfAnEarlierTermIsOfItsHistory) {
+  Put(cluster_, "a", "1");
+  const LogPosition request = ReadPages(0, {}, 100).at(0).last_request;
+  cluster_.Appoint(0);
+  cluster_.RunFor(1s);
+  Put(cluster_, "b", "1");
+  const LogPosition applied = ReadPages(0, {}, 100).at(0).applied;
+  ASSERT_GT(applied.term, request.term);
+  const auto has_forked = [&](LogPosition source, LogPosition last_request) {
+    const FeedQuery query{.after_index = source.index, .source = source, .last_request = last_request};
+    const FeedPage page = ReadPages(0, query, 100).at(0);
+    EXPECT_EQ(page.checked_source, source);
+    return page.has_forked;
+  };
+  EXPECT_FALSE(has_forked(request, request));
+  EXPECT_TRUE(has_forked({request.term, request.index + 1}, {request.term, request.index + 1}));
+  EXPECT_TRUE(has_forked({request.term, applied.index}, request));
+}
+
 TEST_F(FeedTest, MemberWithoutAVoteOrWithRecordsPastItsLogGivesNoPage) {
   Put(cluster_, "a", "1");
   EXPECT_THAT(ReadPages(3, {}, 100), IsEmpty());
