@@ -132,6 +132,7 @@ bug, named after its symptom.
 - [What the gateway accepts](s3-compatibility.md)
 - [A completion that takes effect once](s3-completion.md)
 - [The change feed: polls that name a token](change-feed.md)
+- [An independent check of listings, usage and changes](listing-check.md)
 - [Delayed cursors, and lifecycle rules on them](delayed-cursors.md)
 - [Garbage records in place of a sweep](s3-garbage-records.md)
 - [The gateway's memory budget](s3-memory.md)

@@ -139,7 +139,8 @@ def assert_equal_copies(cluster: Cluster, planner: ListingPlanner, consumer: Cha
         if server >= 0:  # The first server of a slice hides the second.
             cluster.apply_fault("kill", f"index:{server}")
         assert list_objects(cluster.config_path) == expected, "the index differs"
-        usage = wait_until(lambda: (usage := cluster.run_json("usage"))["exact"] and usage, "the usage is exact")
+        wait_until(lambda: cluster.run_json("usage")["exact"], "the usage is exact")
+        usage = cluster.run_json("usage")
         assert usage["total"]["objects"] == len(expected), usage
         if planner.interface == "native":
             assert usage["total"]["bytes"] == sum(entry["size"] for entry in expected.values()), usage

@@ -2,6 +2,7 @@
 
 import pytest
 
+import listing_campaign
 from campaign import Planner, run_round
 
 
@@ -9,6 +10,13 @@ from campaign import Planner, run_round
 def test_campaign_round_passes(unstarted_cluster, seed):
     report = run_round(unstarted_cluster, Planner(seed, allow_long_outages=False), episode_count=4)
     assert report["epochs"] > 0
+
+
+@pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(2, 9))])
+def test_listing_campaign_round_passes(unstarted_cluster, seed):
+    planner = listing_campaign.ListingPlanner(seed, allow_long_outages=False)
+    report = listing_campaign.run_round(unstarted_cluster, planner, episode_count=2 if seed == 1 else 6)
+    assert report["listings"] > report["failed_listings"]
 
 
 def test_plan_destroys_at_most_one_node_between_clean_states():
