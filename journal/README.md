@@ -74,6 +74,7 @@ bug, named after its symptom.
 - [Catch-up: pull the compacted log](catch-up.md)
 - [Refilling an empty node in one pass](refill.md)
 - [Recovery beside clients: pacing, and the reads that were slow](recovery-pacing.md)
+- [The order in which a rebuild requests payloads](rebuild-order.md)
 - [Bulk transfers: large objects and refilling a node](bulk-transfers.md)
 
 ## The store
