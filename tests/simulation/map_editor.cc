@@ -91,6 +91,18 @@ bool MapEditor::LacksHistory(GroupId group) const {
   return std::ranges::count_if(row.voters, lacks_history) >= 2;
 }
 
+bool MapEditor::HasOnlyLogOnlyVoters(GroupId group) const {
+  return std::ranges::all_of(cluster_.GetMap().groups[group].voters, [&](Member voter) {
+    if (!cluster_.IsIntact(voter)) return true;
+    const NodeProcess& node = cluster_.nodes[voter.node];
+    const MemoryGroup* copy = node.GetImage().FindGroup(group);
+    DataService* service = node.IsRunning() ? node.GetNode()->GetDataService() : nullptr;
+    if (service == nullptr || copy == nullptr || copy->snapshot.lineage >= kDamagedLineage) return false;
+    return std::ranges::count(service->Inspect({.groups = {group}}).groups, kDamagedLineage,
+                              &GroupInspection::lineage) != 0;
+  });
+}
+
 void MapEditor::DeclareLost(const std::vector<Member>& lost) {
   std::map<GroupId, LineagePlan> plans;
   for (const GroupId group : cluster_.lost_groups) {
@@ -100,10 +112,11 @@ void MapEditor::DeclareLost(const std::vector<Member>& lost) {
         HasUnsyncedGroup(cluster_.nodes[survivors[0]].GetNode()->GetDataService()->Inspect({.groups = {group}}))) {
       return;
     }
-    plans[group] = {.epoch = cluster_.GetMap().epoch,
-                    .row_version = cluster_.GetMap().groups[group].version,
-                    .survivors = survivors,
-                    .lacks_history = cluster_.late_node != kNoNode && LacksHistory(group)};
+    plans[group] = {
+        .epoch = cluster_.GetMap().epoch,
+        .row_version = cluster_.GetMap().groups[group].version,
+        .survivors = survivors,
+        .lacks_history = (cluster_.late_node != kNoNode && LacksHistory(group)) || HasOnlyLogOnlyVoters(group)};
   }
   SubmitEdit([lost, plans](EpochBuilder& builder) { return kaskade::DeclareLost(builder, lost, plans); });
 }

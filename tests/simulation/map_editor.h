@@ -27,6 +27,8 @@ class MapEditor {
   std::vector<NodeId> RankSurvivors(GroupId group) const;
   // Whether no blocking set of the voters has the history of `group`.
   bool LacksHistory(GroupId group) const;
+  // Whether each voter is destroyed, or shows its log-only copy as damaged since its backfill has no source.
+  bool HasOnlyLogOnlyVoters(GroupId group) const;
   void AddNodePeriodically(NodeId node);
   void SubmitEdit(const std::function<Status(EpochBuilder&)>& edit);
   // Like SubmitEdit, but `edit` runs only while the faults last.

@@ -18,9 +18,9 @@ class ReleaseCheck {
 
   void HandleNotice(const PayloadFloorNotice& notice);
   void HandleReply(const VerificationReply& reply);
-  // Whether the payloads that `holder` may have were read. If not, it requests that, and must be called in each sweep.
+  // Whether the payloads that `node` may hold were read. If not, it requests that, and must be called in each sweep.
   // Requires: the voters are complete.
-  bool VerifyPayloadsOf(NodeId holder);
+  bool VerifyPayloadsOf(NodeId node);
 
  private:
   struct Holder {
