@@ -36,3 +36,7 @@ and 16 MB each, 51 nodes wrote and 29 read within the 1.2 s that the rebuild too
 
 19 TB in 30 minutes are then 211 MB/s into each of 50 nodes, and about 320 MB/s out of each of 33 sources. That is within their limits of 400 MB/s, but a source that shares two sets of nodes with the lost one
 has twice the work, and its partners must take more of it. No run here reached those rates.
+
+## Under a throttle
+
+A slice that ends by time first moved its run to the other source. Under `throttle` every slice does, so both sources could read ahead the same payloads. A run now moves, or splits early, only if it has waited for its source's window.

@@ -46,3 +46,9 @@ During a throttled drain, a learner replaced the leaving voter as soon as it had
 | Promote once the learner lacks no more than the leaving voter, or its missing set has grown and reached no new minimum for 60 s | Chosen |
 
 A slow or full voter, and a stand-in, are replaced at once as before, since they are the reason for the move.
+
+## What the sources read
+
+In a later run of the first scenario, the other 7 nodes sent 41 MB from their files for the 39 MB that were missed, and the returning node read 50 MB. Their `rchar` rose by 102 MB, which first looked like a miss.
+But a node that was no source read 10 MB in those 44 s too: an idle store rereads the tables of its packs, about 0.25 MB a second. With cold sources on modeled flash, the devices read 133 MB in 50 s, that
+background and the first reads of the index after a restart included, and I did not separate those.

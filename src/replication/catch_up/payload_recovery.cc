@@ -158,6 +158,7 @@ TimePoint PayloadRecovery::StartPassTurn() {
     if (run->page == RecoveryRun::Page::kLoading) continue;
     const TimePoint pull_time = pacer_.GetPullTime(run->source);
     deadline = std::min(deadline, pull_time);
+    run->has_awaited_source |= pacer_.GetLoad(run->source) >= 1;
     if (pull_time > context_.clock.now) continue;
     if (chosen == nullptr || pacer_.GetLoad(run->source) < pacer_.GetLoad(chosen->source)) chosen = run;
   }

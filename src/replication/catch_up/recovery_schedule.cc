@@ -72,11 +72,11 @@ void RecoverySchedule::RecordTurn(RecoveryRun& run, std::span<const ObjectRecord
   run.slice_start_time = std::min(run.slice_start_time, now);
   const std::chrono::duration<double> slice_time = now - run.slice_start_time;
   run.min_split_bytes = kMinSplitBytes;
-  if (slice_time >= kMinSplitTime / 2)
+  if (run.has_awaited_source && slice_time >= kMinSplitTime / 2)
     run.min_split_bytes = std::min(kMinSplitBytes, static_cast<double>(run.slice_bytes) * (kMinSplitTime / slice_time));
   const bool is_slow = slice_time >= kMaxSliceTime;
   if (!is_slow && run.slice_bytes < kSliceBytes && !run.has_failed) return;
-  if (is_slow) run.slow_source = std::exchange(run.source, kNoNode);
+  if (std::exchange(run.has_awaited_source, false) && is_slow) run.slow_source = std::exchange(run.source, kNoNode);
   run.slice_number = ++last_slice_number_;
   run.slice_bytes = 0;
   run.slice_start_time = kNever;

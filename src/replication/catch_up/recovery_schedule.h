@@ -31,6 +31,9 @@ struct RecoveryRun {
   // A slice is the time for which the run has its source to itself.
   uint64_t slice_number = 0;
   uint64_t slice_bytes = 0;
+  // The slice has waited for the source, not only for a rate limit. Otherwise a second source would gain nothing, and
+  // read ahead the same payloads.
+  bool has_awaited_source = false;
   TimePoint slice_start_time = kNever;
 };
 

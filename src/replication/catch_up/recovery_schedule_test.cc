@@ -86,6 +86,21 @@ TEST_F(RecoveryScheduleTest, GroupWithOneLiveVoterInterruptsTheOthers) {
   for (const RecoveryRun* run : schedule_.ListCurrentRuns()) EXPECT_EQ(run->group, 1);
 }
 
+TEST_F(RecoveryScheduleTest, SlowRunChangesItsSourceOnlyIfItWaitsForThat) {
+  schedule_.AddGroup(0);
+  const auto run_slice = [&](bool has_awaited_source) {
+    RecoveryRun& run = *schedule_.ListCurrentRuns().at(0);
+    for (int turn = 0; turn < 2; ++turn, now_ += 10s) {
+      const ObjectRecord record{.position = {1, run.cursor + 1}, .size = 1};
+      schedule_.RecordTurn(run, {&record, 1}, now_);
+      if (turn == 0) run.has_awaited_source = has_awaited_source;
+    }
+    return schedule_.ListCurrentRuns().at(0)->source;
+  };
+  EXPECT_EQ(run_slice(/*has_awaited_source=*/false), 1);
+  EXPECT_EQ(run_slice(/*has_awaited_source=*/true), 2);
+}
+
 TEST_F(RecoveryScheduleTest, FailedSourceGetsNoFurtherRequests) {
   schedule_.AddGroup(0);
   RunRound();
