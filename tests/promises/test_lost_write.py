@@ -30,7 +30,14 @@ def zero_payload(segments, payload):
 
 def get_voters(cluster):
     """Returns the voters of "key", the primary first."""
-    row = cluster.run_json("locate", "key")
+
+    def get_confirmed_row():
+        """The map names the winner of a takeover only a second later."""
+        row = cluster.run_json("explain", cluster.run_json("locate", "key")["group"])
+        primary = next(member for member in row["members"] if member["node"] == row["primary"])
+        return row if primary.get("description", "").startswith("primary") else None
+
+    row = wait_until(get_confirmed_row, "the primary of the map leads")
     return sorted(row["voters"], key=lambda node: node != row["primary"])
 
 
