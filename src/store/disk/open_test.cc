@@ -126,11 +126,19 @@ TEST_F(OpenTest, RefusesForeignDirectoryWhoseFilesItWouldDelete) {
   EXPECT_TRUE(fs::exists(GetLayout().index() / "user-data"));
 }
 
+// From format 5 on, the sample's first and last entry have these side records.
+std::vector<ObjectRecord> MakeSideRecordSample(LogIndex index) {
+  ObjectRecord put = MakePut(index, "side put " + std::to_string(index), {}).record;
+  put.metadata = "side metadata";
+  return {MakeDelete(index, "side delete " + std::to_string(index)).record, put};
+}
+
 // The content of each directory in testdata: every kind of record before a checkpoint, and again after it.
 void WriteSample(StoreDriver& store, GroupId group) {
   LogEntry inline_put = MakePut(1, "inline", MakePayload(1, 100));
   inline_put.record.metadata = "metadata";
   inline_put.request = {3, 4};
+  inline_put.side_records = MakeSideRecordSample(1);
   store.AppendAndApply(group, inline_put);
   LogEntry blob_put = MakePut(2, "blob", MakePayload(2, 300));
   blob_put.record.blob = RequestId{3, 5};
@@ -139,12 +147,14 @@ void WriteSample(StoreDriver& store, GroupId group) {
   store.AppendAndApply(group, blob_put);
   store.AppendAndApply(group, MakeDelete(3, "deleted"));
   store->InstallRecord(group, MakePut(9, "missing", MakePayload(4, 10)).record, false);
-  store->AppendEntry(group, MakePut(4, "tail", MakePayload(5, 50)));
+  LogEntry tail_put = MakePut(4, "tail", MakePayload(5, 50));
+  tail_put.side_records = MakeSideRecordSample(4);
+  store->AppendEntry(group, tail_put);
 }
 
 Bytes MakePackedSample() { return Bytes::FromString(std::string(130'000, 'p')); }
 
-void ExpectSample(StoreDriver& store) {
+void ExpectSample(StoreDriver& store, bool has_side_records) {
   const bool has_pack = store->Lookup(2, "packed").has_value();  // From format 4 on.
   EXPECT_TRUE(!has_pack || store.Read(2, "packed")->data == MakePackedSample());
   const std::vector<StoredGroup> groups = store->TakeRecoveredGroups();
@@ -158,6 +168,11 @@ void ExpectSample(StoreDriver& store) {
     EXPECT_EQ(store->ScanByIndex(group, 2, 1).at(0), MakeDelete(3, "deleted").record);
     EXPECT_EQ(store->ScanMissing(group, 0, 9).at(0).key, "missing");
     EXPECT_EQ(store->ListUnusedBlobs(group), (std::vector<RequestId>{{3, 6}}));
+    if (!has_side_records) continue;
+    EXPECT_THAT(tail.at(0).GetSideRecords(), testing::ElementsAreArray(MakeSideRecordSample(4)));
+    for (const ObjectRecord& record : MakeSideRecordSample(1)) {
+      EXPECT_EQ(store->Lookup(group, record.key).value().record, record);
+    }
   }
 }
 
@@ -182,7 +197,7 @@ TEST_F(OpenTest, ReadsSampleOfCurrentFormat) {
     fs::copy(options_.directory, output_directory, fs::copy_options::recursive);
   }
   Reopen();
-  ExpectSample(store_);
+  ExpectSample(store_, /*has_side_records=*/true);
 }
 
 // A release that reads only format 2 would take a compressed block for damage, and can open the directory until then.
@@ -203,6 +218,8 @@ TEST_F(OpenTest, FormatVersionRisesOnlyWhenStoreIsNearlyFull) {
 
 class StoredFormatTest : public OpenTest, public testing::WithParamInterface<const char*> {
  protected:
+  static bool HasSideRecords() { return std::string_view(GetParam()) >= "format-5"; }
+
   // Returns the sample's store ID.
   uint64_t CopySample() {
     store_.Close();
@@ -217,7 +234,7 @@ TEST_P(StoredFormatTest, ReadsStoredDirectory) {
   for (int start = 0; start < 2; ++start) {
     Reopen();
     EXPECT_EQ(store_->GetIdentity().store_id, store_id);
-    ExpectSample(store_);
+    ExpectSample(store_, HasSideRecords());
   }
 }
 
@@ -254,7 +271,7 @@ TEST_P(StoredFormatTest, SurvivesInterruptedFirstStart) {
     EXPECT_TRUE(status.ok() || status.message().ends_with("interrupted")) << status.message();
     Reopen();
     EXPECT_EQ(store_->GetIdentity().store_id, store_id);
-    ExpectSample(store_);
+    ExpectSample(store_, HasSideRecords());
     if (!file_system->was_interrupted()) break;
   }
 }
