@@ -26,8 +26,8 @@ A node checks the keys of a client's request once, before it dispatches it. A re
 primary cannot filter by its caller. Listings therefore hide S3 keys from everybody unless their prefix is itself an S3 key, and that
 prefix is checked like a key. A scan seeks past the hidden range, so a native listing does not pay for the S3 objects.
 
-A retained value (rule O) was readable at first, since its key names only the hash of its owner. That of an S3 key now ends in `.s3-0`,
-which `FindS3Prefix` knows. A mark at the start would have changed each lookup by position. A value that was retained before cluster version 3 has none.
+A retained value (rule O) was readable at first, since its key names only the hash of its owner. That of an S3 key now has `.s3/` after the retained prefix,
+which `FindS3Prefix` knows. The mark was at the end at first, which hid these keys from the [collector](upload-check.md) too. A value that was retained before cluster version 3 has none.
 
 One path is not checked. A blob can be read by its ID, which contains the 63 random bits of its gateway's ID and appears only in replies
 about its key.

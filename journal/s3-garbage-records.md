@@ -8,7 +8,7 @@ Absence of the object was the proof, so the sweeper also had to ask whether a lo
 ## Decision
 
 The object's metadata names a garbage key, which the primary puts in whichever entry replaces or deletes the object. A delayed cursor meets that record once, a grace period later. The collector lists
-the upload's records in that group, deletes the bytes that they name, and then the records; the last 8 go in the batch that deletes the garbage record. An object of n parts costs one listing of one group and about n + 1 + n/9 writes.
+the upload's records in that group, deletes the bytes that they name, and then the records; the last 8 go in the batch that deletes the garbage record. An object of n parts costs two listings and a read of one group ([why](upload-check.md)) and about n + 1 + n/9 writes.
 If a part cannot be deleted within 5 s, the collector writes the garbage record again. Otherwise one unavailable group would hold the cursor of every group that has a part in it.
 A second rule aborts each `u/` that has been unchanged for the upload lifetime.
 

@@ -12,7 +12,7 @@ namespace {
 Result<ObjectInfo> FindRetainedValue(Client& client, const ObjectInfo& current) {
   // A value that was retained before cluster version 3 has no mark.
   for (const std::string_view mark : {GetRetainedKeyMark(current.key), std::string_view()}) {
-    const ListOptions options{.prefix = MakeRetainedKeyPrefix(current.key, current.version).append(mark),
+    const ListOptions options{.prefix = MakeRetainedKeyPrefix(current.key, current.version, mark),
                               .limit = 1,
                               .hash = GetKeyHash(current.key)};
     const auto page = WaitForCallback<Result<ListPage>>([&](auto done) { client.List(options, done); });
@@ -64,7 +64,11 @@ Result<ObjectInfo> RestorePreviousValue(Client& client, const std::string& key, 
     if (data->empty()) break;
     KASKADE_RETURN_IF_ERROR(WaitForCallback<Status>([&](auto done) { upload->Write(*data, done); }));
   }
-  const PutOptions options{(*download)->GetInfo().metadata, {Condition::Kind::kVersionEquals, current->version}};
+  PutOptions options{(*download)->GetInfo().metadata, {Condition::Kind::kVersionEquals, current->version}};
+  // The lost write has put the value's garbage key.
+  const auto garbage_key = options.metadata.find(kGarbageKeyMetadataName);
+  if (garbage_key != options.metadata.end() && IsRoutedKey(garbage_key->second))
+    options.batch.side_records.push_back({garbage_key->second, /*is_delete=*/true});
   const auto version = WaitForCallback<Result<Version>>([&](auto done) { upload->Finish(options, done); });
   KASKADE_RETURN_IF_ERROR(version.status());
   retained->version = *version;

@@ -8,13 +8,13 @@
 
 namespace kaskade {
 
-std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position) {
-  return fmt::format("{}{}/{}/{:016x}/", kRetainedKeyPrefix, position.index, position.term, GetKeyHash(key));
+std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position, std::string_view mark) {
+  return fmt::format("{}{}{}/{}/{:016x}/", kRetainedKeyPrefix, mark, position.index, position.term, GetKeyHash(key));
 }
 
 std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosition position, std::string_view mark) {
-  std::string prefix = MakeRetainedKeyPrefix(key, position);
-  if (map.HasVersion(ClusterVersion::kUpgradedClients)) prefix += mark;
+  const std::string prefix =
+      MakeRetainedKeyPrefix(key, position, map.HasVersion(ClusterVersion::kUpgradedClients) ? mark : "");
   const GroupId group = map.GetGroupOfKey(key);
   for (uint64_t suffix = 0;; ++suffix) {
     std::string candidate = prefix + std::to_string(suffix);
@@ -28,9 +28,10 @@ std::string MakeReleasedBlobKey(RequestId blob) {
 
 std::optional<LogIndex> ParseRetainedKeyIndex(std::string_view retained_key) {
   if (!IsRetainedKey(retained_key)) return std::nullopt;
+  std::string_view rest = retained_key.substr(kRetainedKeyPrefix.size());
+  if (rest.starts_with('.')) rest.remove_prefix(rest.find('/') + 1);
   LogIndex index = 0;
-  const auto [end, error] = std::from_chars(retained_key.data() + kRetainedKeyPrefix.size(),
-                                            retained_key.data() + retained_key.size(), index);
+  const auto [end, error] = std::from_chars(rest.data(), rest.data() + rest.size(), index);
   return error == std::errc() && index != 0 ? std::optional(index) : std::nullopt;
 }
 

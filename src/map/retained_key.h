@@ -15,10 +15,10 @@ inline constexpr std::string_view kRetainedKeyPrefix = "\xff\xffkaskade-retained
 
 inline bool IsRetainedKey(std::string_view key) { return key.starts_with(kRetainedKeyPrefix); }
 
-// Returns the start of the key that retains what version `position` of `key` has replaced.
-std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position);
-// Returns that whole key, which is in the group of `key`. From cluster version 3 it continues with `mark` and `0`.
-// Requires: `mark` has no slash.
+// Returns the start of the key that retains what version `position` of `key` has replaced. `mark` follows
+// kRetainedKeyPrefix. Requires: it has the form ".NAME/", or is empty, as it is in all keys below cluster version 3.
+std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position, std::string_view mark = {});
+// Returns that whole key, which is in the group of `key`. From cluster version 3 it has `mark`, and ends in `/0`.
 std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosition position, std::string_view mark);
 // Rule L. Returns the key whose tombstone shows that the unused `blob` was released. No client reads it.
 std::string MakeReleasedBlobKey(RequestId blob);

@@ -57,7 +57,7 @@ std::string_view FindMetadataValue(std::string_view metadata, std::string_view n
 std::string_view FindGarbageKey(std::string_view key, std::string_view metadata) {
   const std::string_view garbage_key = FindMetadataValue(metadata, kGarbageKeyMetadataName);
   const bool is_valid = IsRoutedKey(garbage_key) && garbage_key.size() <= kMaxKeySize && !IsGroupLocalKey(key) &&
-                        GetKeyHash(garbage_key) == GetKeyHash(key);
+                        !IsRetainedKey(key) && GetKeyHash(garbage_key) == GetKeyHash(key);
   return is_valid ? garbage_key : std::string_view();
 }
 

@@ -10,8 +10,6 @@
 namespace kaskade {
 namespace {
 
-constexpr std::string_view kRetainedS3Mark = ".s3-";
-
 bool IsRestricted(PeerId sender, const ClusterMap& map) {
   return sender.role == Role::kClient && !IsGateway(sender) && map.HasVersion(ClusterVersion::kUpgradedClients);
 }
@@ -30,16 +28,16 @@ bool NamesS3Key(const WriteRequest& request) {
 }  // namespace
 
 std::string_view FindS3Prefix(std::string_view key) {
-  for (const std::string_view outer_prefix : {std::string_view(), kRoutedKeyPrefix, kGroupLocalKeyPrefix}) {
+  for (const std::string_view outer_prefix :
+       {std::string_view(), kRoutedKeyPrefix, kGroupLocalKeyPrefix, kRetainedKeyPrefix}) {
     if (key.starts_with(outer_prefix) && key.substr(outer_prefix.size()).starts_with(kS3KeyPrefix)) {
       return key.substr(0, outer_prefix.size() + kS3KeyPrefix.size());
     }
   }
-  const size_t position = IsRetainedKey(key) ? key.find(kRetainedS3Mark) : std::string_view::npos;
-  return position == std::string_view::npos ? std::string_view() : key.substr(0, position + kRetainedS3Mark.size());
+  return {};
 }
 
-std::string_view GetRetainedKeyMark(std::string_view key) { return IsS3Key(key) ? kRetainedS3Mark : ""; }
+std::string_view GetRetainedKeyMark(std::string_view key) { return IsS3Key(key) ? kS3KeyPrefix : ""; }
 
 bool MayAccessKey(PeerId sender, const ClusterMap& map, std::string_view key) {
   return !IsRestricted(sender, map) || !IsS3Key(key);

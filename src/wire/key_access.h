@@ -17,8 +17,8 @@ inline constexpr PeerId kAnyGateway = {Role::kClient, kGatewayIdBit};
 
 inline bool IsGateway(PeerId peer) { return peer.role == Role::kClient && (peer.id & kGatewayIdBit) != 0; }
 
-// Returns the start of `key` through kS3KeyPrefix if that begins the key, or the name of a routed or group-local key,
-// and the start of a retained key through the mark of an S3 key. Otherwise the result is empty.
+// Returns the start of `key` through kS3KeyPrefix if that begins the key, or the name of a routed, group-local or
+// retained key. Otherwise the result is empty.
 std::string_view FindS3Prefix(std::string_view key);
 
 // Returns the mark for MakeRetainedKey that makes a retained value of `key` an S3 key if `key` is one.

@@ -6,7 +6,7 @@ import random
 
 import pytest
 
-from cluster.harness import wait_until
+from cluster.harness import run_kaskade, wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import CONDITION_FAILED, PERMISSION_DENIED, UNAVAILABLE
 from promises.clients import NativeClient, create_payload
@@ -122,10 +122,10 @@ def test_client_key_cannot_reach_the_retained_value_of_an_s3_object(start_cluste
     assert cluster.run_json("restore-previous", key, "--dry-run")["size"] == 6
     assert cluster.run("ls", retained_prefix).stdout == b""
     term, index = cluster.run_json("head", key)["version"].split(".")
-    retained_key = f"{retained_prefix}{index}/{term}/{S3_KEY_HASH}/.s3-0"
+    retained_key = f"{retained_prefix}.s3/{index}/{term}/{S3_KEY_HASH}/0"
     assert cluster.run("--admin", "get", retained_key, "-").stdout == b"secret"
     for arguments in (("get", retained_key, "-"), ("rm", retained_key), ("ls", retained_key[:-1])):
-        assert cluster.run(*arguments, check=False).returncode == PERMISSION_DENIED
+        assert run_kaskade("-c", cluster.config_path, *arguments, check=False).returncode == PERMISSION_DENIED
     cluster.run("restore-previous", key)
     assert cluster.get_object(key) == b"secret"
 

@@ -188,10 +188,18 @@ def list_part_data(cluster: Cluster, upload_id: str = "") -> list[str]:
     return [key for key in keys if upload_id in key]
 
 
+def format_routed_prefix(kind: str) -> str:
+    """`kind` is a letter of the table of routed records in docs/s3.md."""
+    return os.fsdecode(b"\xff\xffkaskade-routed/.s3/%s/" % kind.encode())
+
+
+def count_routed_records(cluster: Cluster, kind: str) -> int:
+    return cluster.run("ls", format_routed_prefix(kind), "--json").stdout.count(b'"version"')
+
+
 def has_upload_keys(cluster: Cluster, upload_id: str) -> bool:
     """Whether any native key of the upload remains, apart from the result of its completion."""
-    prefixes = [os.fsdecode(b"\xff\xffkaskade-routed/.s3/%c/" % kind) for kind in b"agu"]
-    listings = b"".join(cluster.run("ls", prefix).stdout for prefix in prefixes)
+    listings = b"".join(cluster.run("ls", format_routed_prefix(kind)).stdout for kind in "agu")
     return upload_id.encode() in listings or bool(list_part_data(cluster, upload_id))
 
 

@@ -1,12 +1,6 @@
 #include "gateway/legacy/legacy_upload.h"
 
 namespace kaskade::gateway::legacy {
-namespace {
-
-// Above the size of 10,000 parts with the longest checksum.
-constexpr ByteRange kManifestRange{0, uint64_t{2} << 20};
-
-}  // namespace
 
 Task<std::optional<StoredUpload>> ReadUpload(Storage& storage, std::string upload_id) {
   const std::optional<Object> object = co_await storage.Get(GetUploadKey(upload_id));
@@ -18,14 +12,6 @@ Task<std::optional<StoredUpload>> ReadUpload(Storage& storage, std::string uploa
   const UploadState state = FindRecord<UploadState>(info, kExtensionName).value_or(UploadState());
   StoredUpload upload{std::move(upload_id), *record, state, info.version, object->data, is_frozen};
   co_return upload;
-}
-
-Task<std::optional<Object>> ReadTarget(Storage& storage, std::string object_key, std::string upload_id) {
-  std::optional<ObjectInfo> info = co_await storage.Head(object_key);
-  if (RefersToUpload(info, upload_id)) co_return co_await storage.Get(object_key, kManifestRange);
-  if (!info) co_return std::nullopt;
-  Object object{*std::move(info)};
-  co_return object;
 }
 
 Task<bool> WriteRecords(Storage& storage, std::span<const SideRecord> records, const Batch& common) {

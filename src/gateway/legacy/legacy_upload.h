@@ -26,9 +26,6 @@ struct StoredUpload {
 
 Task<std::optional<StoredUpload>> ReadUpload(Storage& storage, std::string upload_id);
 
-// Reads the native object at `object_key`, with its payload only if that is a manifest of `upload_id`.
-Task<std::optional<Object>> ReadTarget(Storage& storage, std::string object_key, std::string upload_id);
-
 // Writes `records` in as many batches as they need, each with the conditions and side records of `common`. Returns
 // false if a condition has failed.
 Task<bool> WriteRecords(Storage& storage, std::span<const SideRecord> records, const Batch& common);

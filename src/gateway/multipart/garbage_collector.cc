@@ -5,6 +5,8 @@
 #include "base/instrumentation.h"
 #include "gateway/multipart/upload_records.h"
 #include "gateway/runtime/task_group.h"
+#include "map/retained_key.h"
+#include "wire/key_access.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -59,6 +61,26 @@ void RemoveUsedParts(const UsedPartsRecord& used_parts, std::vector<ObjectInfo>&
   });
 }
 
+enum class GarbageState : uint8_t { kCollectable, kRetained, kOutdated };
+
+// Rule O: the write that made the garbage may have lost its payload. Then the object that it replaced is retained, and
+// `kaskade restore-previous` deletes `garbage` before the retained key ends. So the order of the reads matters.
+Task<GarbageState> ReadGarbageState(Storage& storage, const ObjectInfo& garbage) {
+  const uint64_t hash = GetKeyHash(garbage.key);
+  const std::vector<ObjectInfo> retained =
+      co_await storage.ListAll(fmt::format("{}{}", kRetainedKeyPrefix, kS3KeyPrefix), hash);
+  const auto is_of_object = [hash](const ObjectInfo& value) { return ParseRetainedKeyHash(value.key) == hash; };
+  if (std::ranges::any_of(retained, is_of_object)) co_return GarbageState::kRetained;
+  const std::optional<ObjectInfo> current = co_await storage.Head(garbage.key);
+  co_return current && current->version == garbage.version ? GarbageState::kCollectable : GarbageState::kOutdated;
+}
+
+Task<> QueueAgain(Storage& storage, const ObjectInfo& garbage) {
+  KASKADE_COVER("s3_garbage_is_queued_again");
+  if (KASKADE_PLANTED_BUG("s3_failed_collection_is_forgotten")) co_return;
+  co_await storage.Put(garbage.key, Bytes(), AddReclaimEntry(garbage.metadata), RequireVersion(garbage.version));
+}
+
 }  // namespace
 
 std::vector<DelayedRule> MakeUploadRules(Storage& storage, Duration reader_grace_period, Duration upload_lifetime) {
@@ -71,19 +93,20 @@ std::vector<DelayedRule> MakeUploadRules(Storage& storage, Duration reader_grace
 
 Task<> CollectGarbage(Storage& storage, ObjectInfo garbage) {
   const UploadKeys keys = UploadKeys::Parse(garbage.key);
+  const bool names_all_parts = garbage.key == keys.GetGarbageKey();
+  if (names_all_parts && !KASKADE_PLANTED_BUG("s3_retained_object_is_collected")) {
+    const GarbageState state = co_await ReadGarbageState(storage, garbage);
+    if (state == GarbageState::kRetained) co_await QueueAgain(storage, garbage);
+    if (state != GarbageState::kCollectable) co_return;
+  }
   std::vector<ObjectInfo> records = co_await storage.ListAll(keys.GetRecordPrefix(), keys.hash);
-  if (garbage.key != keys.GetGarbageKey() && !KASKADE_PLANTED_BUG("s3_used_parts_are_collected")) {
+  if (!names_all_parts && !KASKADE_PLANTED_BUG("s3_used_parts_are_collected")) {
     const auto used_parts = FindRecord<UsedPartsRecord>(garbage, kRecordName);
     used_parts ? RemoveUsedParts(*used_parts, records) : records.clear();
   }
   if (KASKADE_PLANTED_BUG("s3_records_deleted_before_data")) co_await DeleteRecords(storage, records);
   const bool is_data_deleted = co_await DeleteData(storage, keys, records);
-  if (!is_data_deleted) {
-    KASKADE_COVER("s3_garbage_is_queued_again");
-    if (KASKADE_PLANTED_BUG("s3_failed_collection_is_forgotten")) co_return;
-    co_await storage.Put(garbage.key, Bytes(), AddReclaimEntry(garbage.metadata), RequireVersion(garbage.version));
-    co_return;
-  }
+  if (!is_data_deleted) co_return co_await QueueAgain(storage, garbage);
   const size_t last_count = std::min(records.size(), kMaxSideRecordCount);
   co_await DeleteRecords(storage, std::span(records).subspan(last_count));
   Batch batch = MakeDeletes(std::span(records).first(last_count));

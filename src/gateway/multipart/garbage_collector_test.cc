@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "map/retained_key.h"
 #include "support/gateway/test_cluster.h"
 
 namespace kaskade::gateway {
@@ -88,6 +89,27 @@ TEST_F(GarbageCollectorTest, GarbageWithAnUnavailablePartIsQueuedAgain) {
   EXPECT_THAT(cluster_.GetDataKeys(), IsEmpty());
 }
 
+TEST_F(GarbageCollectorTest, KeepsThePartsOfARetainedObjectUntilItIsDiscardedOrRestored) {
+  for (const bool is_restored : {false, true}) {
+    CompleteUpload();
+    client_.Run(cluster_.second.Sweep(1));
+    const Object object = client_.objects.at(cluster_.GetKeys(kObjectPrefix).at(0));
+    client_.Run(cluster_.first.Put("lost"));
+    const std::string retained_key = MakeRetainedKeyPrefix(object.info.key, object.info.version, ".s3/") + "0";
+    client_.objects[retained_key].info.key = retained_key;
+    client_.Run(cluster_.second.Sweep(2));
+    ASSERT_THAT(GetParts(), SizeIs(2));
+    const ObjectInfo garbage = client_.objects.at(cluster_.GetKeys(kGarbagePrefix).at(0)).info;
+    if (is_restored) {
+      const Batch batch{.side_records = {{garbage.key, /*is_delete=*/true}}};
+      client_.Run(cluster_.first.storage.PutBatch(object.info.key, object.data, object.info.metadata, batch));
+    }
+    client_.objects.erase(retained_key);
+    client_.Run(CollectGarbage(cluster_.second.storage, garbage));  // Its cursor has read it before the restore.
+    EXPECT_THAT(GetParts(), SizeIs(is_restored ? 2 : 0));
+  }
+}
+
 TEST_F(GarbageCollectorTest, RecordOfUnusedPartsThatLostItsMetadataDeletesNoPart) {
   CompleteUpload();
   client_.objects.at(cluster_.GetKeys(kGarbagePrefix).at(0)).info.metadata.clear();
@@ -104,6 +126,13 @@ TEST_F(GarbageCollectorTest, AbortDeletesItsPartsAtOnceOrLeavesThemToTheCollecto
     client_.Run(cluster_.second.Sweep(1));
     EXPECT_THAT(cluster_.GetDataKeys(), IsEmpty());
   }
+}
+
+TEST_F(GarbageCollectorTest, PartsThatAnAbortHasDeletedAreNotListedAsThoseOfAnOpenUpload) {
+  MultipartStore& uploads = cluster_.first.uploads;
+  const OpenUpload upload = client_.Run(uploads.GetOpen(GetName(), PrepareUpload()));
+  ASSERT_EQ(client_.Run(cluster_.second.Abort(upload.keys.id)), kOk);
+  EXPECT_EQ(client_.Run(TestGateway::GetOutcome(uploads.ListParts(upload, 0, 10))), "NoSuchUpload");
 }
 
 TEST_F(GarbageCollectorTest, KeepsTheResultOfACompletionUntilItsBucketIsDeleted) {

@@ -256,6 +256,8 @@ Task<ObjectRecord> MultipartStore::Complete(const ObjectName& name, std::string 
   std::optional<ObjectRecord> result = co_await FindResult(target);
   if (!result || !request.MatchesObject(*result)) ThrowNoSuchUpload();
   request.VerifyObject(*result);
+  // Rule O: a completion that was never acknowledged may have lost its manifest. This read then fails.
+  co_await ReadTarget(storage_, target.bucket.GetObjectKey(name.key), target.keys.id);
   co_return std::move(*result);
 }
 

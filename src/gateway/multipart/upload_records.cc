@@ -5,6 +5,12 @@
 #include "base/instrumentation.h"
 
 namespace kaskade::gateway {
+namespace {
+
+// Above the size of 10,000 parts with the longest checksum.
+constexpr ByteRange kManifestRange{0, uint64_t{2} << 20};
+
+}  // namespace
 
 UsedPartsRecord UsedPartsRecord::FromManifest(const Manifest& manifest) {
   std::string bitmap;
@@ -56,6 +62,14 @@ Task<bool> DiscardUpload(Storage& storage, std::string open_key, std::optional<V
 
 bool RefersToUpload(const std::optional<ObjectInfo>& object, const std::string& upload_id) {
   return object && HasRecord(*object) && DecodeRecord<ObjectRecord>(*object).upload_id == upload_id;
+}
+
+Task<std::optional<Object>> ReadTarget(Storage& storage, std::string object_key, std::string upload_id) {
+  std::optional<ObjectInfo> info = co_await storage.Head(object_key);
+  if (RefersToUpload(info, upload_id)) co_return co_await storage.Get(object_key, kManifestRange);
+  if (!info) co_return std::nullopt;
+  Object object{*std::move(info)};
+  co_return object;
 }
 
 }  // namespace kaskade::gateway

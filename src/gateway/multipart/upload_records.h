@@ -41,4 +41,7 @@ Task<bool> DiscardUpload(Storage& storage, std::string open_key, std::optional<V
 // Whether `object` consists of the parts of `upload_id`. False if it has no record, although its payload may list them.
 bool RefersToUpload(const std::optional<ObjectInfo>& object, const std::string& upload_id);
 
+// Reads the native object at `object_key`, with its payload only if that is a manifest of `upload_id`.
+Task<std::optional<Object>> ReadTarget(Storage& storage, std::string object_key, std::string upload_id);
+
 }  // namespace kaskade::gateway

@@ -52,8 +52,12 @@ std::deque<ObjectRecord> ValueRetainer::ListEarlierValues(const ObjectRecord& re
   if (!stored || stored->record.kind != EntryKind::kPut) return values;
   values.push_back(stored->record);
   // That version may itself be a lost write.
-  const std::string prefix = MakeRetainedKeyPrefix(record.key, stored->record.position);
-  for (ObjectRecord& retained : store.ScanByKey(replica_.group, prefix, {}, 1)) values.push_back(std::move(retained));
+  const auto scan_retained = [&](std::string_view mark) {
+    return store.ScanByKey(replica_.group, MakeRetainedKeyPrefix(record.key, stored->record.position, mark), {}, 1);
+  };
+  std::vector<ObjectRecord> retained = scan_retained(GetRetainedKeyMark(record.key));
+  if (retained.empty()) retained = scan_retained({});  // From before cluster version 3.
+  std::ranges::move(retained, std::back_inserter(values));
   return values;
 }
 
