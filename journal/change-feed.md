@@ -57,6 +57,7 @@ A test on real processes found that `--from-now` could start from a lagging foll
 
 ## Limits
 
-A restore of the whole site removes entries without a new lineage. A cursor notices a higher term at an index that it has seen, or a fresh pair that is behind it. It misses a log that has grown past it meanwhile. Comparing its last request with the node's term ends, as catch-up does, would close most of that, for 12 more bytes in each page.
+A restore of the whole site removes entries without a new lineage. My cursor noticed only a higher term at an index that it had seen, or a fresh pair that was behind it, and I left the rest as a documented limit. That was wrong: an index server then listed lost keys for ever, and the simulator met the case within 12,000 seeds. Rule F6 closes it.
+A restore can also lower a node's incarnation, and a watch then took all its replies for late ones. It now accepts a lower one in the reply to a poll that it sent after its token had arrived.
 
 While a disk is full its groups purge tombstones at once, so their cursors may reset again and again. Recording the highest tombstone that was really dropped would avoid the resets of groups without deletes.

@@ -94,6 +94,19 @@ TEST(FeedWatchTest, KeepsOmittedStatusesAndIgnoresAnOlderReply) {
   EXPECT_EQ(watch.FindStatus(1), nullptr);
 }
 
+TEST(FeedWatchTest, TakesALowerIncarnationOnlyFromTheReplyToALaterPoll) {
+  FeedWatch watch;
+  FeedPollReply abandoned{.header = {.tag = 2}, .token = {9, 1}, .is_snapshot = true};
+  watch.HandleReply(abandoned);
+  watch.MakeRequest(3);
+  FeedPollReply restored{.header = {.tag = 1}, .token = {5, 1}, .is_snapshot = true, .statuses = {{1, true}}};
+  EXPECT_TRUE(watch.IsFromEarlierProcess(restored));
+  restored.header.tag = 3;
+  ASSERT_FALSE(watch.IsFromEarlierProcess(restored));
+  watch.HandleReply(restored);
+  EXPECT_NE(watch.FindStatus(1), nullptr);
+}
+
 TEST(HashRangeTest, RangesOfAnyCountPartitionTheGroups) {
   for (const size_t group_count : {1, 48, 1000, 80'000}) {
     ClusterMap map;

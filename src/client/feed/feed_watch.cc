@@ -6,8 +6,9 @@ namespace kaskade {
 
 std::vector<GroupId> FeedWatch::HandleReply(FeedPollReply& reply) {
   std::vector<GroupId> changed_groups;
-  if (reply.token <= token_) return changed_groups;
+  if (reply.token.incarnation == token_.incarnation && reply.token.sequence <= token_.sequence) return changed_groups;
   token_ = reply.token;
+  first_token_tag_ = UINT64_MAX;
   member_ = reply.member;
   if (reply.is_snapshot) {
     changed_groups = ListGroups();

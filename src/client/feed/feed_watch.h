@@ -13,9 +13,16 @@ class FeedWatch {
  public:
   explicit FeedWatch(HashRange range = {}) : range_(range) {}
 
-  FeedPollRequest MakeRequest(uint64_t tag) const { return {tag, range_, token_}; }
-  // Such a reply does not make the statuses any newer: after a restore of the site, incarnations may be lower.
-  bool IsFromEarlierProcess(const FeedPollReply& reply) const { return reply.token.incarnation < token_.incarnation; }
+  // Requires: `tag` is below no earlier one.
+  FeedPollRequest MakeRequest(uint64_t tag) {
+    first_token_tag_ = std::min(first_token_tag_, tag);
+    return {tag, range_, token_};
+  }
+  // Such a reply does not make the statuses any newer. After a restore of the site a later process may have a lower
+  // incarnation; it shows that by answering a poll that was sent after the present token had arrived.
+  bool IsFromEarlierProcess(const FeedPollReply& reply) const {
+    return reply.token.incarnation < token_.incarnation && reply.header.tag < first_token_tag_;
+  }
   // Returns the groups whose status it has replaced or removed. Moves from `reply.statuses`, and leaves `reply.pages`
   // to the caller. Requires: `reply` has kOk, answers a request of this object, and is from no earlier process.
   std::vector<GroupId> HandleReply(FeedPollReply& reply);
@@ -28,6 +35,7 @@ class FeedWatch {
  private:
   HashRange range_;
   FeedToken token_;
+  uint64_t first_token_tag_ = UINT64_MAX;  // Of the first request with `token_`.
   Member member_;
   boost::unordered_flat_map<GroupId, FeedStatus> statuses_;
 };
