@@ -91,15 +91,14 @@ struct Scenario {
   bool other_key = false, delay = false, purge = false, loss = false, split = false, voter_change = false;
 };
 
-#define MUTANTS(X)                                                                                        \
-  X(none)                                                                                                 \
-  X(count_earlier_polls)                                                                                  \
-  X(count_polls_by_arrival)                                                                               \
-  X(confirm_with_one_voter) X(ignore_row_version) X(ignore_pending_voters) X(count_ineligible_voter)      \
-      X(ignore_tail_keys) X(list_tail_without_read) X(confirm_incomplete_cursor) X(accept_lagging_source) \
-          X(accept_page_after_gap) X(ignore_purge_horizon) X(raise_start_index) X(keep_rows_at_reset)     \
-              X(ignore_lineage) X(accept_older_lineage) X(store_cursor_without_rows) X(ignore_hash_range) \
-                  X(split_drops_tombstones) X(confirm_lagging_cursor)
+// clang-format off
+#define MUTANTS(X) \
+  X(none) X(count_earlier_polls) X(count_polls_by_arrival) X(confirm_with_one_voter) X(ignore_row_version) \
+  X(ignore_pending_voters) X(count_ineligible_voter) X(ignore_tail_keys) X(list_tail_without_read) \
+  X(confirm_incomplete_cursor) X(accept_lagging_source) X(accept_page_after_gap) X(ignore_purge_horizon) \
+  X(raise_start_index) X(keep_rows_at_reset) X(ignore_lineage) X(accept_older_lineage) \
+  X(store_cursor_without_rows) X(ignore_hash_range) X(split_drops_tombstones) X(confirm_lagging_cursor)
+// clang-format on
 #define DECLARE(name) name,
 #define QUOTE(name) #name,
 enum class Mutant { MUTANTS(DECLARE) };

@@ -38,7 +38,8 @@ def measure_phase(cluster: Cluster, addresses: list[str], name: str, requests_pe
     sizes = [{"bytes": 4096, "weight": 1}]
     report = run_load(cluster, "native", duration_s=6, ops_per_s=requests_per_s, preload_objects=5000, sizes=sizes)
     duration_s = time.monotonic() - start_time
-    rates = [round((end - start) / duration_s) for start, end in zip(start_counts, read_counts(addresses, "swept_keys"))]
+    end_counts = read_counts(addresses, "swept_keys")
+    rates = [round((end - start) / duration_s) for start, end in zip(start_counts, end_counts)]
     print(
         f"{name}: {sum(rates)} objects/s {rates}; p99 {report['read_ms']['p99']:.1f} ms for reads,"
         f" {report['write_ms']['p99']:.1f} ms for writes; lag {report['generator_lag_p99_ms']:.1f} ms",

@@ -119,7 +119,6 @@ TEST_F(SortTest, SortsOnlyFullWindowsOfColdSegments) {
   WriteObjects();
   for (int minute = 0; minute < 9; ++minute, store_.SkipTime(1min)) store_.Poll();
   EXPECT_FALSE(IsSortedSegment(GetSegment(GetLocation(0, 1))));
-  const fs::path victim = GetPath(GetLocation(0, 1));
   ASSERT_TRUE(store_.WaitUntil([&] { return IsSortedSegment(GetSegment(GetLocation(kGroupCount - 1, 1))); }, 10s));
   for (LogIndex index = 1; index < kObjectCount / 2; ++index)
     EXPECT_LT(GetLocation(2, index), GetLocation(2, index + 1));
