@@ -35,7 +35,7 @@ on that wait; a later write can only leak.
 ## Checks
 
 In 30% of the S3 simulator's seeds a model of the old gateway, sweeper included, writes the first uploads, keeps running beside the converters for up to 20 requests, and then crashes with writes in flight.
-Of 8 planted bugs it catches 6 within 20,000 seeds, and unit tests catch the other two. `tests/s3/stored_uploads.py` has the real programs write each state, with completions killed after 1, 2 and 3 writes.
+Of 8 planted bugs it catches 4 within about 1,000 seeds. Two took over 10,000 or were missed, depending on the other scenarios, and two were never caught; unit tests pin these four. `tests/s3/stored_uploads.py` has the real programs write each state, with completions killed after 1, 2 and 3 writes.
 
 The simulator found that the marker must outlive its bucket. At first the sweeper deleted it with the other keys of a deleted bucket, and each pass opened the upload again.
 

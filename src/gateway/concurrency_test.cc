@@ -196,6 +196,23 @@ TEST(ConcurrencyTest, CompletionNeverUsesAPartWhoseReplacementSucceededOrWasList
   EXPECT_GT(refusal_count, 0);
 }
 
+TEST(ConcurrencyTest, ListingOfPartsBesideAnAbortIsWholeOrFails) {
+  std::set<std::string> outcomes;
+  RunSeeds([&](TestCluster& cluster, double /*failure_rate*/, uint64_t /*seed*/) {
+    FakeClient& client = cluster.client;
+    const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+    const OpenUpload upload = client.Run(cluster.first.uploads.GetOpen(GetName(), upload_id));
+    const auto list_parts = [&]() -> Task<> {
+      const ListPage page = co_await cluster.first.uploads.ListParts(upload, 0, 10);
+      EXPECT_EQ(page.objects.size(), 2);
+    };
+    std::string abort;
+    cluster.Start(cluster.second.Abort(upload_id), abort);
+    outcomes.insert(client.Run(TestGateway::GetOutcome(list_parts())));
+  });
+  EXPECT_THAT(outcomes, testing::ElementsAre("NoSuchUpload", kOk));
+}
+
 TEST(ConcurrencyTest, ContinuousPutsDoNotStarveACompletion) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     TestCluster cluster(seed);

@@ -171,5 +171,51 @@ TEST_F(ConversionTest, PartsOfAReplacedObjectHaveOneGracePeriodDespiteLaterPasse
   EXPECT_EQ(cluster_.GetDataKeys(), cluster_.GetKeys(kObjectPrefix));
 }
 
+TEST(ConversionRaceTest, AcknowledgedReplacementOfTheOldReleaseIsKept) {
+  size_t replacement_count = 0;
+  RunSeeds([&](TestCluster& cluster, double /*failure_rate*/, uint64_t /*seed*/) {
+    FakeClient& client = cluster.client;
+    ReleasedGateway released(cluster.third.storage, cluster.third.buckets);
+    const std::string upload_id = client.Run(released.Create(GetName(), {}));
+    client.Run(released.WritePart(GetName(), upload_id, 1, "first,"));
+    client.Run(released.WritePart(GetName(), upload_id, 2, "replaced"));
+    const Version version = client.objects.at(GetUploadKey(upload_id)).info.version;
+    std::string replacement;
+    std::string conversion;
+    bool has_started = false;
+    client.after_write = [&] {
+      if (client.objects.at(GetUploadKey(upload_id)).info.version == version || std::exchange(has_started, true))
+        return;
+      cluster.Start(TestGateway::GetOutcome(ConvertIfActive(cluster.first.storage, upload_id)), conversion);
+    };
+    cluster.Start(TestGateway::GetOutcome(released.WritePart(GetName(), upload_id, 2, "second")), replacement);
+    client.RunSteps();
+    if (replacement != kOk) return;
+    ++replacement_count;
+    EXPECT_EQ(client.Run(cluster.first.Complete(upload_id)), kOk);
+  });
+  EXPECT_GT(replacement_count, 0);
+}
+
+TEST(ConversionRaceTest, AdoptionNeverUndoesAPut) {
+  RunSeeds([](TestCluster& cluster, double /*failure_rate*/, uint64_t seed) {
+    if (seed % 10 != 0) return;
+    FakeClient& client = cluster.client;
+    ReleasedGateway released(cluster.third.storage, cluster.third.buckets);
+    const std::string upload_id = client.Run(released.Create(GetName(), {}));
+    client.Run(released.WritePart(GetName(), upload_id, 1, "first,"));
+    client.Run(released.WritePart(GetName(), upload_id, 2, "second"));
+    client.Run(released.Complete(GetName(), upload_id, TestGateway::MakeCompletion()));
+    ConversionPass pass(cluster.first.storage, 0s);
+    std::string put;
+    bool has_started = false;
+    client.after_write = [&] {
+      if (!std::exchange(has_started, true)) cluster.Start(cluster.second.Put("newer"), put);
+    };
+    client.Run(pass.RunIfDue());
+    EXPECT_EQ(client.Run(cluster.second.Get()), "newer");
+  });
+}
+
 }  // namespace
 }  // namespace kaskade::gateway::legacy
