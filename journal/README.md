@@ -86,6 +86,9 @@ bug, named after its symptom.
 - [Garbage collection and full disks](store-garbage-collection.md)
 - [Credits, and a reserve that another program cannot take at once](space-credits.md)
 - [Packed blobs](packed-blobs.md)
+- [A model of the device](device-model.md)
+- [The layout of cold payloads](cold-layout.md)
+- [A start, and the flushes of a medium put](cold-paths.md)
 - [Running out of inodes](inodes.md)
 - [Sync latency at low load](sync-latency.md)
 - [Prefetching the state of a message batch](prefetching.md)

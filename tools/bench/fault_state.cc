@@ -49,6 +49,7 @@ void FaultState::Apply(const Fault& fault, Component component) {
       flags.ignores_peers = true;
       break;
     case kAccusePeers:
+    case kAgeStore:
     case kWipe:
     case kSnapshot:
     case kRollback:

@@ -29,6 +29,7 @@ enum class FaultAction : uint8_t {
   kLimitLink,
   kNone,
   kBlockDisk,
+  kAgeStore,
 };
 
 struct FaultTarget {

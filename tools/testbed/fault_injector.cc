@@ -68,6 +68,8 @@ Status SetSwitches(const ClusterLayout& layout, const Fault& fault, std::span<co
       switches->network_delay_us = fault.network_delay_us;
     } else if (fault.action == FaultAction::kLimitLink) {
       switches->link_kbit_per_s = fault.link_kbit_per_s;
+    } else if (fault.action == FaultAction::kAgeStore) {
+      switches->ages_store = true;
     } else if (fault.action == FaultAction::kBlockDisk) {
       switches->block_syncs = true;
     } else if (fault.action == FaultAction::kFillDisk) {
@@ -170,6 +172,7 @@ Status ApplyAction(const ClusterLayout& layout, const Fault& fault, std::span<co
     case kSlowNetwork:
     case kLimitLink:
     case kBlockDisk:
+    case kAgeStore:
     case kFillDisk:
     case kIgnorePeers:
     case kAccusePeers:
