@@ -36,5 +36,5 @@ def test_rebuild_from_sorted_stores_with_cold_caches(unstarted_cluster):
                  "sizes": [{"bytes": 4096, "weight": 200}, {"bytes": 200_000, "weight": 5}, {"bytes": 9_000_000}]},
         "faults": [{"at_s": 1, "action": action, "target": "node:0"} for action in ("kill", "wipe", "restart")]})
     assert report["violations"] == report["failed_requests"] == 0
-    assert report["clean_at_end"]
+    assert report["faults"][-1]["time_to_clean_s"] is not None
     assert list_sorted_segments(unstarted_cluster, 1)

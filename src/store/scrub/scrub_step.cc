@@ -76,7 +76,11 @@ void VerifyPackedBlobs(const StoreContext& context, const RecordIndex& index, Sc
 }
 
 Status VerifyBatch(const StoreContext& context, const File& file, ScrubStep& step) {
-  const Result<ParsedBatch> batch = ReadBatch(file, context.journal_salt, step.cursor.blob_offset);
+  Result<ParsedBatch> batch = ReadBatch(file, context.journal_salt, step.cursor.blob_offset);
+  if (IsDamage(batch.status())) {
+    step.batch_status = batch.status();
+    batch = ReadNextIntactBatch(file, context.journal_salt, step.cursor.blob_offset);
+  }
   if (!batch.ok()) return batch.status();
   step.cursor.blob_offset += batch->header.GetBatchSize();
   step.charged_bytes += batch->header.GetBatchSize();
@@ -110,7 +114,8 @@ Status VerifySegment(const StoreContext& context, ScrubStep& step) {
 void ScrubStep::Run(const StoreContext& context, const RecordIndex& index) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   if (cursor.instance == kScrubbedSegments) {
-    batch_status = VerifySegment(context, *this);
+    const Status status = VerifySegment(context, *this);
+    if (batch_status.ok()) batch_status = status;
   } else if (cursor.instance == kScrubbedPacks) {
     VerifyPackedBlobs(context, index, *this);
   } else {

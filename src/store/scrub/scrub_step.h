@@ -38,7 +38,7 @@ struct ScrubStep {
   Duration duration{};
   std::vector<SuspectBlob> suspect_blobs;
   std::vector<SuspectPayload> suspect_payloads;
-  Status batch_status;  // After an error, the rest of the segment is not verified.
+  Status batch_status;  // The error of a batch whose payloads it may not have verified.
 };
 
 }  // namespace kaskade

@@ -48,6 +48,7 @@ Duration ComputeScrubStepInterval(const DiskStoreOptions& options, uint64_t tota
 TimePoint Scrubber::Poll(TimePoint now) {
   StoreContext& context = state_.context;
   if (running_ || pending_suspect_count_ != 0) return kNever;
+  if (!replacement_time_) replacement_time_ = now + (state_.damage_suspected ? context.options.scrub_interval : 0s);
   if (state_.scrub_cursor.instance == 0) {
     next_pass_time_ = std::min(next_pass_time_, now + context.options.scrub_interval);
     follows_damage_ = HaveSuspectTailsBeenApplied() || state_.damage_suspected;
@@ -215,8 +216,8 @@ void Scrubber::FinishStep(TimePoint start_time, const ScrubStep& step) {
     if (step.is_finished) state_.scrub_cursor.blob_offset = MakeLocation(id, UINT32_MAX);
     if (!step.batch_status.ok() && state_.segments.segments().contains(id)) {
       spdlog::warn("store: scrub: {}", step.batch_status.message());
-      if (IsDamage(step.batch_status)) state_.segments.MarkDamaged(id);
-      coverage_.running.groups.clear();  // The segment's other payloads are verified only when they are copied.
+      if (IsDamage(step.batch_status) && start_time >= replacement_time_) state_.segments.MarkDamaged(id);
+      coverage_.running.groups.clear();  // Its payloads are verified only when they are copied.
     }
   } else if (instance == kScrubbedPacks) {
     if (step.is_finished) state_.scrub_cursor = {kScrubbedSegments};

@@ -64,6 +64,8 @@ class Scrubber {
   uint64_t total_bytes_ = 0;     // The most that the store has held during the current pass.
   TimePoint next_count_time_;
   Generation required_generation_ = 0;  // The pass waits until the index holds the records that existed at its start.
+  // No segment is replaced before it. After a salvage, the journal's operations may be needed for another one.
+  std::optional<TimePoint> replacement_time_;
   TimePoint next_step_time_;
   TimePoint next_pass_time_ = kNever;
   std::map<GroupId, LogIndex> suspect_tails_;  // The last index of each.
