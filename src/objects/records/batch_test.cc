@@ -128,6 +128,22 @@ TEST_F(BatchTest, GroupLocalKeyIsOneRecordForAllHashesOfTheGroup) {
   EXPECT_EQ(cluster_.Write(0, cluster_.MakePut(MakeGroupLocalKey("fence", 7), "x")).header.code, ReplyCode::kInvalid);
 }
 
+TEST_F(BatchTest, StoreWithCreditOnlyForDeletesTellsThatAFenceRefusesOne) {
+  const std::string fence_key = MakeGroupLocalKey("fence", GetKeyHash("object"));
+  Write(cluster_.MakePut(fence_key, ""));
+  Write(cluster_.MakePut("object", "value"));
+  for (const NodeId node : {0, 1, 2}) cluster_.GetStore(node).DenyCredit(SpaceUse::kUrgent);
+  const auto delete_unless_present = [&](const std::string& key) {
+    WriteRequest request = cluster_.MakeDelete("object");
+    request.batch = WriteBatch{.conditions = {{.key = key, .kind = kAbsent}}};
+    return cluster_.Write(0, std::move(request));
+  };
+  EXPECT_EQ(delete_unless_present("object").header.code, ReplyCode::kOverloaded);
+  const WriteReply reply = delete_unless_present(fence_key);
+  EXPECT_EQ(reply.header.code, ReplyCode::kOk);
+  EXPECT_EQ(reply.result, MakeFailedConditionResult(0));
+}
+
 TEST_F(BatchTest, NodeWithAnOlderMapHasTheClientRetry) {
   SetVersion(ClusterVersion::kUpgradedServers);
   EXPECT_EQ(cluster_.Write(0, MakePut("object", {})).header.code, ReplyCode::kNotServing);

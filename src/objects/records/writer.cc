@@ -159,10 +159,12 @@ ReplyCode Writer::CheckAdmission(const WriteRequest& request) {
 SpaceUse Writer::ClassifySpaceUse(const WriteRequest& request) const {
   if (request.abandon) return SpaceUse::kUrgent;
   if (request.kind != EntryKind::kPut) {
-    // A refusal frees nothing until its result expires.
-    const bool may_be_refusal = replica_.context.store.HasCredit(SpaceUse::kUrgent);
-    return may_be_refusal || evaluator_.EvaluateConditions(request) == StatusCode::kOk ? SpaceUse::kDelete
-                                                                                       : SpaceUse::kUrgent;
+    if (replica_.context.store.HasCredit(SpaceUse::kUrgent)) return SpaceUse::kDelete;
+    // A refusal frees nothing until its result expires. But a client learns of a raised fence only from one.
+    const StatusCode result = evaluator_.EvaluateConditions(request);
+    const std::optional<uint8_t> failed_index = ParseFailedCondition(result);
+    const bool is_fenced = failed_index && IsGroupLocalKey(request.batch->conditions[*failed_index].key);
+    return result == StatusCode::kOk || is_fenced ? SpaceUse::kDelete : SpaceUse::kUrgent;
   }
   if (!request.payload) return SpaceUse::kNewRecord;  // A blob has its space already.
   const bool is_conditional =
