@@ -41,7 +41,7 @@ The simulator found that the marker must outlive its bucket. At first the sweepe
 
 ## Limits
 
-- The conversion needs free space, and before it an old upload cannot be aborted, nor an old object's parts freed. A cluster that is full at the upgrade needs a new disk, or deletes of single-part objects.
+- The conversion of an open upload or a live object needs free space, and before it an old upload cannot be aborted. Releasing garbage [needs none](upload-check.md).
 - While any old upload is open, for 7 days at most, each pass reads every converted object once more.
 - If the object's group is lost during a conversion, the upload ends, because the marker may have been lost with a completed object.
 - The keys of old parts do not name their bucket. Once the conversion has ended, the loss of an object's group leaves them for ever.

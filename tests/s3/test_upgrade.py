@@ -1,13 +1,18 @@
 """Data that the gateway of KASKADE_RELEASED_BINARY stored, and the switch from that gateway to this one."""
 
+import contextlib
+import itertools
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import unquote
 
 import pytest
-from botocore.exceptions import ClientError
+from botocore.exceptions import BotoCoreError, ClientError
 
+from cluster.bulk_client import BulkClient
+from cluster.full_stores import fill_cluster
 from cluster.harness import wait_until
 from cluster.releases import BINARIES, requires_release, upgrade_monitors
-from s3.endpoint import Endpoint, expect_error, run_gateway, start_upload
+from s3.endpoint import MIB, Endpoint, expect_error, get_outcome, list_part_data, run_gateway, start_upload
 from s3.stored_uploads import FAST_SWEEP, NO_SWEEP, assert_uploads_are_converted, write_uploads
 
 pytestmark = requires_release
@@ -86,6 +91,66 @@ def test_uploads_of_the_release_are_converted(select_release, start_cluster, mon
         assert_uploads_are_converted(cluster, endpoint.create_client())
 
 
+def test_upload_of_the_release_is_found_by_a_prefix_with_a_zero_byte(select_release, start_cluster):
+    cluster = start_cluster(nodes=3, s3=True)
+    old = Endpoint.from_cluster(cluster)
+    old.create_client().create_bucket(Bucket="clips")
+    for key in ("clip", "clip%00z2"):
+        assert old.send_signed("POST", f"/clips/{key}?uploads", {})[0] == 200
+    upgrade_servers(cluster, select_release)
+    cluster.run("finish-upgrade", "--yes")
+    with run_gateway(cluster) as (new, _):
+        assert new.send_signed("POST", "/clips/clip%00z1?uploads", {})[0] == 200
+        page = new.create_client().list_multipart_uploads(Bucket="clips", Prefix="clip\0z", EncodingType="url")
+    assert [unquote(upload["Key"]) for upload in page["Uploads"]] == ["clip\0z1", "clip\0z2"]
+
+
+@pytest.mark.long
+@pytest.mark.cores(3)
+def test_uploads_that_the_end_of_the_upgrade_interrupts_complete_and_leak_no_part(select_release, start_cluster):
+    cluster = start_cluster(nodes=3, groups=6, s3=True, sync_delay_ms=10)
+    old = Endpoint.from_cluster(cluster).create_client()
+    old.create_bucket(Bucket="clips")
+    upgrade_servers(cluster, select_release)
+    completions = {}
+
+    def upload_until_failure(key):
+        """Each object replaces the previous one, and has a replaced part."""
+        with contextlib.suppress(BotoCoreError, ClientError):
+            for number in itertools.count():
+                data = f"{key} {number}".encode()
+                upload, completion = start_upload(old, "clips", key, [data])
+                old.upload_part(**upload, PartNumber=1, Body=data)
+                completions[key] = completion, data
+                old.complete_multipart_upload(**completion)
+
+    def count_old_keys():
+        return len(cluster.run("ls", ".s3/m/").stdout.split())
+
+    keys = [f"clip-{index}" for index in range(24)]
+    with run_gateway(cluster, *FAST_SWEEP) as (endpoint, _), run_gateway(cluster, *FAST_SWEEP):
+        with ThreadPoolExecutor(len(keys)) as pool:
+            results = pool.map(upload_until_failure, keys)
+            wait_until(lambda: len(list_part_data(cluster)) > 10 * len(keys), "several uploads of each key")
+            cluster.run("finish-upgrade", "--yes")
+            wait_until(lambda: is_ready(endpoint), "the new gateway is ready")
+            cluster.apply_fault("kill", "gateway")
+            list(results)
+        new = endpoint.create_client()
+        for completion, _ in completions.values():
+            assert get_outcome(new.complete_multipart_upload, **completion) == "OK", completion
+
+        def abort_uploads():
+            """An upload whose creation was interrupted appears only once a pass has converted it."""
+            for upload in new.list_multipart_uploads(Bucket="clips").get("Uploads", []):
+                new.abort_multipart_upload(Bucket="clips", Key=upload["Key"], UploadId=upload["UploadId"])
+
+        wait_until(lambda: abort_uploads() or count_old_keys() <= len(keys), "the collection of the garbage")
+        assert read_bucket(new) == {key: completions[key][1] for key in keys}
+        new.delete_objects(Bucket="clips", Delete={"Objects": [{"Key": key} for key in keys]})
+        wait_until(lambda: count_old_keys() == 0, "the collection of the converted objects")
+
+
 @pytest.mark.long  # The refused request waits for the gateway's timeout.
 def test_an_old_gateway_serves_at_version_2_and_names_the_cause_at_version_3(select_release, start_cluster):
     cluster = start_cluster(nodes=3, s3=True)
@@ -104,3 +169,25 @@ def test_an_old_gateway_serves_at_version_2_and_names_the_cause_at_version_3(sel
         old.put_object(Bucket="clips", Key="single", Body=b"refused")
     with run_gateway(cluster) as (endpoint, _):
         assert read_bucket(endpoint.create_client()) == expected
+
+
+@pytest.mark.long
+def test_deleted_objects_of_the_release_free_a_cluster_that_was_full_at_the_upgrade(select_release, start_cluster):
+    cluster = start_cluster(nodes=3, groups=2, s3=True, capacity_bytes=64 * MIB)
+    old = Endpoint.from_cluster(cluster).create_client()
+    old.create_bucket(Bucket="clips")
+    keys = [f"clip-{index}" for index in range(20)]
+    for key in keys:
+        old.complete_multipart_upload(**start_upload(old, "clips", key, [bytes(MIB)])[1])
+    upgrade_servers(cluster, select_release)
+    cluster.apply_fault("kill", "gateway")
+    with BulkClient(cluster) as client:
+        fill_cluster(client, 16, bytes(60_000))
+    cluster.run("finish-upgrade", "--yes")
+    with run_gateway(cluster, *FAST_SWEEP) as (endpoint, _):
+        new = endpoint.create_client()
+        assert get_outcome(new.put_object, Bucket="clips", Key="new") == "InsufficientStorage"
+        new.delete_objects(Bucket="clips", Delete={"Objects": [{"Key": key} for key in keys[1:]]})
+        wait_until(lambda: len(list_part_data(cluster)) == 1, "the collection of the deleted objects")
+        wait_until(lambda: get_outcome(new.put_object, Bucket="clips", Key="new") == "OK", "a put")
+        assert read_bucket(new) == {keys[0]: bytes(MIB), "new": b""}

@@ -100,13 +100,17 @@ Task<> ReleaseParts(Storage& storage, const EndedUpload& upload) {
     KASKADE_COVER("s3_conversion_releases_parts");
     common.side_records.push_back({keys.GetGarbageKey()});
   } else if (is_proven && !existing_records.empty()) {
-    co_await storage.Put(keys.GetGarbageKey(), Bytes(), Metadata(), RequireVersion(std::nullopt));
+    co_await storage.Put(keys.GetGarbageKey(), Bytes(), AddReclaimEntry({}), RequireVersion(std::nullopt));
   } else if (!records.empty()) {
     spdlog::warn("S3 conversion: keeping the parts of {:?}, which may have been lost with its group",
                  upload.object_key);
   }
   if (upload.stored && upload.stored->WasCompleted()) {
     records.push_back(MakeResultRecord(keys, upload.stored->record.object));
+  }
+  if (is_proven) {  // Full disks admit a put that has a reclaim entry and any condition.
+    common.conditions.push_back({.kind = KeyCondition::Kind::kPresent, .or_absent = true});
+    for (SideRecord& record : records) record.metadata = AddReclaimEntry(std::move(record.metadata));
   }
   co_await WriteRecords(storage, records, common);
 }
