@@ -68,6 +68,16 @@ TEST_F(BucketFenceTest, CachedBucketTakesNoWriteAfterItsDeletion) {
   EXPECT_THAT(cluster_.GetKeys(kObjectPrefix), IsEmpty());
 }
 
+TEST_F(BucketFenceTest, UnfencedWriteOfAnEarlierReleaseIsNotServedFromADeletedBucket) {
+  Object object = client_.objects.at(cluster_.GetKeys(kObjectPrefix).at(0));
+  object.info.metadata.erase(kTagMetadataName);
+  ASSERT_EQ(client_.Run(cluster_.third.Get()), "old");
+  DeleteBucketElsewhere();
+  client_.objects[object.info.key] = object;
+  EXPECT_EQ(client_.Run(cluster_.first.Get()), "NoSuchBucket");
+  EXPECT_EQ(client_.Run(cluster_.third.Put("x", RequireContent("other"))), "NoSuchBucket");
+}
+
 TEST_F(BucketFenceTest, WriteMovesToTheNextBucketOfThatName) {
   DeleteBucketElsewhere();
   client_.Run(cluster_.second.buckets.Create("bucket", ""));
