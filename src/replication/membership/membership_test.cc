@@ -50,8 +50,13 @@ TEST_P(PastMemberTest, SuppliesAPayloadThatIsDamagedOnEveryVoter) {
   cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
   cluster.RunFor(80ms);
   for (const NodeId node : {0, 1, 3}) ASSERT_TRUE(cluster.GetStore(node).CorruptPayload(0, "key"));
+  const auto is_released = [&] {
+    return Contains(cluster.row().voters, Member{3, 1}) && cluster.row().past_members.empty();
+  };
+  for (Duration elapsed = 0ms; elapsed < 5s && !is_released(); elapsed += 1ms) cluster.RunFor(1ms);
+  ASSERT_TRUE(is_released());
+  cluster.Crash(2);  // `safe-to-destroy` approves it now.
   cluster.RunFor(5s);
-  EXPECT_TRUE(cluster.row().past_members.empty());
   EXPECT_EQ(cluster.Read(0, "key"), kBlobValue);
 }
 
