@@ -5,6 +5,7 @@ docs/changes.md shows its use. Each site's credentials come from a profile of th
 """
 
 import argparse
+import itertools
 import json
 import os
 import sqlite3
@@ -81,10 +82,11 @@ class Mirror:
         self.pending_changes.clear()
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
             outcomes = list(executor.map(self.transfer_object, changes))
-        for change, is_done in zip(changes, outcomes):
+        # The row of a delete that was not done stays, so that a rescan still finds the copy.
+        for change in itertools.compress(changes, outcomes):
             if change["change"] == "delete":
                 self.database.execute("DELETE FROM objects WHERE bucket_id = :bucket_id AND key = :key", change)
-            elif is_done:
+            else:
                 values = f":bucket, :bucket_id, :key, :hash, :version, {CURRENT}"
                 self.database.execute(f"REPLACE INTO objects VALUES ({values})", change)
 

@@ -14,7 +14,7 @@ are 2 million operations a second.
 | Keep each page's differences from the previous one, and replay them | 8 bytes for each key and client thread, and the replay's output | Nothing |
 | **Keep the ends of each run** | 16 bytes for each page; 16 for each key, and two operations for each of its versions | Nothing with one generator |
 
-These are estimates; only the last was built. A *run* is a sequence of pages that agree on a key. The checker uses only two facts about the reads of a value: the earliest end and the latest start.
+The first three are estimates. The last takes 21 µs for a page, and kept 164 MB after 120,000 pages over a million keys with 1.2 million overwrites. A *run* is a sequence of pages that agree on a key. The checker uses only two facts about the reads of a value: the earliest end and the latest start.
 So those two pages imply the others. For an omission that is true only between two deletes. A key that no page shows from its put to its delete would leave one run, whose ends are both right.
 So the start of a delete ends the run. A unit test compares the verdicts with and without the reduction on 3,000 random histories.
 
@@ -60,15 +60,20 @@ Both now hide it.
 
 **The client key could read and delete the retained value of an S3 object.** See [the gateways' role](gateway-role.md).
 
-**A listing took 31 s to fail** with two paused voters and no monitor, once its request was relayed. The author had fixed that in the same minutes.
+**The copy at a second site could keep a deleted object.** If a key existed again when its delete arrived, `mirror_bucket.py` forgot its copy. A second delete that only a rescan showed then removed nothing.
+
+**A listing took 31 s to fail** with two paused voters and no monitor, once its request was relayed. The author fixed that independently.
 
 ## What found nothing
 
-- CAMPAIGN
+- 52 rounds of the campaign, 16 of them through S3, with 91,000 listings and 4,400 rescans. They wiped or rolled back an index server 210 times and a node 35 times, and had 51 drains and 17 failures of
+  all processes. 5,000 listings failed as unavailable; the campaign does not check that a group was. Four more rounds failed by mistakes of the script. 24 rounds had rule F6, as did 30,000 simulator seeds.
+- `mirror_bucket.py` and delimited S3 pages, with multipart uploads, through 24 failures of a voter and an index server.
 - Binary keys, keys of 2,048 bytes, keys that are prefixes of each other, and such prefixes and start keys. Pages of 8 KB of metadata for each key. A loop that lists and deletes.
 - `declare-lost` of all copies, and purged tombstones, while the server ran, was dead or was paused. Swapped directories of two slices. The directory of a cluster with another ID is refused.
 - Reading the checks of keys: gets, heads, puts, deletes, conditions, side records, garbage keys, relays, both kinds of listing, polls and pages. `usage` needs the admin key.
 
 ## Not checked
 
-`examples/mirror_bucket.py` did not run beside the campaign; its consumer follows the same table in memory. No round had delimiters, or more than 9 nodes. Batches were written only by multipart uploads, without faults.
+No round had more than 9 nodes, and none was checked for a stand-in. Batches came only from the gateway. The checks of batches for S3 keys have unit tests only, since the C API has no batches.
+After a restore of the site new versions may have lower terms, and `mirror_bucket.py` would then take them for older ones; that was read, not run.

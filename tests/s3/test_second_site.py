@@ -3,6 +3,8 @@
 import itertools
 import json
 import os
+import random
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -19,6 +21,14 @@ BUCKET = "clips"
 def read_bucket(s3, bucket):
     keys = [item["Key"] for item in s3.list_objects_v2(Bucket=bucket).get("Contents", [])]
     return {key: s3.get_object(Bucket=bucket, Key=key)["Body"].read() for key in keys}
+
+
+def wait_for_purge(source, cursor_path):
+    def is_purged():
+        source.put_object("filler", b"")
+        return b"rescan" in source.run("changes", f"s3://{BUCKET}", "--print-cursor", "--cursor", cursor_path).stdout
+
+    wait_until(is_purged, "the purge")
 
 
 @pytest.fixture
@@ -47,8 +57,11 @@ def run_mirror(source, endpoint, bucket, tmp_path):
         command += [f"--{name}-profile", name, f"--{name}-endpoint", site.url]
     environment = {**os.environ, "AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "credentials")}
 
-    def run_once():
+    def run_once(before_transfers=lambda: None, omits_deletes=False):
         lines = source.run("changes", f"s3://{BUCKET}", "--json", "--print-cursor", "--cursor", tmp_path / "cursor")
+        if omits_deletes:
+            lines.stdout = re.sub(rb'(?m)^.*"change":"delete".*\n', b"", lines.stdout)
+        before_transfers()
         result = subprocess.run(command, input=lines.stdout, env=environment, stdout=subprocess.PIPE, timeout=TIMEOUT_S)
         assert result.returncode == 0
         return [json.loads(line)["change"] for line in lines.stdout.splitlines()], result.stdout
@@ -81,16 +94,65 @@ def test_copy_follows_writes_and_deletes_what_it_missed(source, run_mirror, s3, 
 
     client.put_object(Bucket=BUCKET, Key="a", Body=b"new")
     client.delete_object(Bucket=BUCKET, Key="b")
-
-    def is_purged():
-        source.put_object("filler", b"")
-        lines = source.run("changes", f"s3://{BUCKET}", "--print-cursor", "--cursor", tmp_path / "cursor").stdout
-        return b"rescan" in lines
-
-    wait_until(is_purged, "the purge")
+    wait_for_purge(source, tmp_path / "cursor")
     kinds, _ = run_mirror()
     assert "rescan" in kinds
     assert read_bucket(s3, bucket) == {"a": b"new", "c": b"c", "d": b"d"}
+
+
+def test_copy_deletes_a_key_that_existed_again_when_its_first_delete_arrived(source, run_mirror, s3, bucket, tmp_path):
+    client = Endpoint.from_cluster(source).create_client()
+    client.put_object(Bucket=BUCKET, Key="key", Body=b"first")
+    run_mirror()
+    client.delete_object(Bucket=BUCKET, Key="key")
+    run_mirror(before_transfers=lambda: client.put_object(Bucket=BUCKET, Key="key", Body=b"second"))
+    client.delete_object(Bucket=BUCKET, Key="key")
+    wait_for_purge(source, tmp_path / "cursor")
+    kinds, _ = run_mirror(omits_deletes=True)  # A rescan shows a purged tombstone until the store has dropped it.
+    assert "rescan" in kinds and "delete" not in kinds
+    assert read_bucket(s3, bucket) == {}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", [1, 2])
+def test_copy_and_delimited_pages_are_right_through_faults(source, run_mirror, s3, bucket, seed):
+    source.start(s3=True, index_servers=2)
+    for server in range(2):
+        source.apply_fault("snapshot", f"index:{server}")
+    for action in ("kill", "restart"):  # It reads the new setting.
+        source.apply_fault(action, "gateway")
+    client, generator = Endpoint.from_cluster(source).create_client(), random.Random(seed)
+    objects = {}
+
+    def write_and_list():
+        for _ in range(generator.choice([1, 20])):
+            key, body = f"{generator.choice('abcdef')}/{generator.choice('12')}", generator.randbytes(8)
+            if key in objects and generator.random() < 0.7:
+                client.delete_object(Bucket=BUCKET, Key=key)
+                del objects[key]
+            elif generator.random() < 0.5:
+                client.complete_multipart_upload(**start_upload(client, BUCKET, key, [body])[1])
+                objects[key] = body
+            else:
+                client.put_object(Bucket=BUCKET, Key=key, Body=body)
+                objects[key] = body
+            page = client.list_objects_v2(Bucket=BUCKET, Delimiter="/").get("CommonPrefixes", [])
+            assert [entry["Prefix"] for entry in page] == sorted({name[:2] for name in objects})
+
+    for _ in range(12):
+        source.wait_until_clean()
+        node = f"node:{generator.choice(source.run_json('locate', 'key')['voters'])}"
+        server = f"index:{generator.randrange(2)}"
+        source.apply_fault(generator.choice(["kill", "pause", "power-loss"]), node)
+        source.apply_fault("kill", server)
+        write_and_list()
+        run_mirror(before_transfers=write_and_list)
+        source.apply_fault(generator.choice(["none", "wipe", "rollback"]), server)
+        for target in (server, node):
+            source.apply_fault("restart", target)
+            write_and_list()
+    run_mirror()
+    assert read_bucket(s3, bucket) == objects
 
 
 def test_copy_keeps_what_the_source_has_lost(source, run_mirror, s3, bucket):
