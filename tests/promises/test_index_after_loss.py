@@ -35,8 +35,10 @@ def read_change_kinds(cluster):
     return {json.loads(line)["change"] for line in lines}
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("action", ["kill", "pause"])
 def test_server_misses_deletes_whose_tombstones_are_purged(start_cluster, action):
+    """A store drops purged tombstones only at a checkpoint, which takes 30 s."""
     cluster = start_cluster(nodes=3, groups=2, index_servers=1)
     set_tombstone_retention(cluster, 1)
     put_keys(cluster, OLD_KEYS + LOST_KEYS)
