@@ -45,17 +45,18 @@ a gateway whose deletes succeeded. A refusal by a group-local key now counts as 
 
 | Tried | Where |
 |---|---|
-| Completions that race aborts, replacements, new parts and each other; conditions with a known right answer; overwrites at the time of expiry; DeleteBucket beside streamed puts and completions. Three gateways with clocks 10 minutes apart are paused and killed; nodes are killed, cut off, slowed and wiped, and the site loses power. Then every node is rebuilt, and the stored parts must be exactly those of the live objects. 12 rounds of 40 s. | `tests/promises/test_upload_campaign.py` |
+| Completions that race aborts, replacements, new parts and each other; conditions with a known right answer; overwrites at the time of expiry; DeleteBucket beside streamed puts and completions. Three gateways with clocks 10 minutes apart are paused and killed; nodes are killed, cut off, slowed and wiped, and the site loses power. Then every node is rebuilt, and the stored parts must be exactly those of the live objects. 16 rounds of 40 s, on several commits. | `tests/promises/test_upload_campaign.py` |
 | A gateway paused in a put's body across a deletion, with and without a new bucket of that name | `tests/s3/test_bucket_fence.py` |
 | 3,072 deleted buckets, three for each fence, beside conditional puts into 20 others | The same |
 | Deletes behind a raised fence on exhausted disks; 100 bucket deletions on full ones | The same |
 | `declare-lost` to a copy whose log ends before the cursors and checkpoints: nothing expires early, and nothing is skipped | `tests/s3/test_collection_after_loss.py` |
 | `finish-upgrade` in the middle of 24 uploaders on 0.2.0, with two converters; keys with a zero byte | `tests/s3/test_upgrade.py` |
+| The nodes' clocks step by 10 minutes in each direction during expiry; rules are extended, removed and restored; a bucket with rules is created again | `tests/s3/test_lifecycle_changes.py` |
 | Read only: blank or escaped prefixes in rules, side records in a backfill, the ETag conditions, the merging of cursors | |
 
 ceph/s3-tests gave 290 of 300, with the same 10 failures as before batches, and all 12 selected tests of lifecycle rules.
 
-Not tried on real processes: a step of the nodes' clocks during expiry, a change of rules during a pass, and a gateway's crash at each chosen step. Unit tests and the S3 simulator have those.
+On real processes, faults hit at random times and not at each chosen step, and no rule changed in the middle of a pass. Unit tests and the S3 simulator have those. `quarantine restore` was only read.
 
 ## Costs that remain
 

@@ -248,6 +248,7 @@ def abort_uploads_and_count_parts(s3):
 def test_faults_lose_no_object_and_leak_no_part(start_cluster, generator, tmp_path, monkeypatch, request):
     monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
     options = {"sync_delay_ms": generator.choice((0, 3)), "eviction_delay_ms": generator.choice((2000, 30_000))}
+    options["index_servers"] = generator.choice((0, 1, 1))
     cluster = start_cluster(nodes=NODE_COUNT, racks=NODE_COUNT, groups=10, s3=True, **options)
     cluster.apply_fault("kill", "gateway")
     clock_library = compile_library(CLOCK_SOURCE, tmp_path / "clock.so")
