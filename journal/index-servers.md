@@ -57,11 +57,20 @@ compacts its own range. The first listings after a mass delete still pay for it.
 | Finding | Cause | Change |
 |---|---|---|
 | Idle servers used a whole core each at 300 nodes | A round that was not confirmed after 10 ms started another. A rotation takes longer than that, so each round started the next. | Only the voters of unconfirmed groups are polled again, ahead of the rotation |
-| Page p99 438 ms at 1,500 nodes | During a failover each retry was a whole rotation | The same |
+| Page p99 438 ms at 1,500 nodes | Probably that each retry during a failover was a whole rotation | The same. At 300 nodes the p99 went from 58 to 45 ms. At 1,500 it is not confirmed: the one later run had 1.3 s, beside a read stall of 1.2 s, while the host withheld CPU time. |
 | At 42,000 deletes a second, up to half of the groups were omitted | A page from a voter behind the cursor's source is ignored, and blocked its group for the timeout of 2 s. Followers were also scanned for what the primary was about to push. | Another voter is asked at once; a follower's status waits for the primary's reply; many writes shorten the idle interval. The next run, at 27,000 a second, omitted none. |
 | A listing named an unavailable group only after 30 s | Without monitors the request was relayed, and silence on a relayed route did not count | It counts after 2 s |
 | The simulator's rows lacked keys | A feed page that a batch had made longer than its limit counted as the last | Fixed in the feed |
 | Escaping XML took 28% of the gateway's time for a page | One character at a time | Plain runs are appended whole |
+
+## Open
+
+**The direct path at 1,500 nodes.** With 20 pages a second a run had 138 false takeovers, and runs without listings had 130 and 166. So the 670 of [the earlier run](listing-cost.md#at-1500-nodes) were not
+reproduced, and a rack's failure alone causes that many on one machine. Direct listings still fill the nodes' cores, and triple the read p99 outside faults. A window that shrinks to an eighth while a batch takes over twice the lowest latency
+was written for that. Its run and the control both exceeded their limit of 80 s, so it is not adopted.
+
+**The sizing rule starts at 10 nodes**, since one client paged about 7 times faster through index servers on 12. The price is 13% of the peak write rate where the index servers take their 2.3 cores from the nodes.
+At such rates many pushes do not continue the cursor, and the nodes scan for pages: 51,000 queries for 1.3 million records in one run. That is the next cost to remove.
 
 ## Simulator
 
