@@ -23,7 +23,7 @@ so no-ops commit after everything else has stopped. A program that takes every f
 The file holds 1.75% of a large store, which was never usable. An empty store holds 384 KiB, not 256, and a store of up to about 900 MB 19% of its size.
 
 - **Wrong guess: that a reserve which depends on the capacity can be held.** It is 64 MiB for an empty store on a large disk. A small store whose disk was filled then had no credit for records, and stopped its groups' puts. The reserve now shrinks with what the store can have.
-- **A salvage writes the whole index before it frees the old one**, so the maintenance reserve is at least the index. That is free above about 25 KB an object, where the index is under 1%; at 4 KB it costs about 4% of a disk. More free space then made the salvage stop compressing, and the test still failed; its threshold is now half of the disk.
+- **A salvage writes the whole index before it frees the old one**, so the maintenance reserve is at least the index. That is free above about 25 KB an object, where the index is under 1%; at 4 KB it costs about 2% of a disk. Without a limit, stores of the last release that are mostly index were full after their upgrade, so it ends at 6 MiB plus 1/32 of the store, and one known issue stays. More free space then made the salvage stop compressing, and the test still failed; its threshold is now half of the disk.
 - **Deletes of uncached keys are garbage that only a checkpoint finds.** A store now waits for one before it calls itself full, and staged chunks wait for garbage collection as small puts did.
 
 ## Credits
@@ -63,6 +63,29 @@ A release that another member requests still deletes such a blob before its copy
 The disk store has ten kinds of threads and reads through descriptors, so it does not run in the deterministic simulator. Instead, the simulator's store counts its bytes and its garbage, and a fault leaves one disk or all a few KB, which the workload fills.
 `ContendedDiskTest` runs the disk store on a simulated file system in which another program wins half of all races.
 
+## Measurements
+
+All ran beside builds and tests on 32 cores, so only runs of the same moment compare. Each is one run.
+
+`workloads/nearly-full-store.json`: 1,500 requests a second on 3 nodes of 1 GB on tmpfs, 90% full, beside its control.
+
+| Duration; load average | Write p99 in ms: control | 90% full | 90% full, before the credits |
+|---|---|---|---|
+| 30 minutes; 100 to 600 | 17.7 | 109 | |
+| 150 s; about 110 | 21.2 | 77 | 66 |
+| 110 s; about 60 | 6.9 | | 7.0 |
+TABLE
+No request failed and no store became full. The target of 1.5 times is missed on a machine without a free core. I suspected the delay of syncs while collection lags, and limited it to fast writers:
+6.4 ms in the third row's run, which shows no gain, so that change is not kept.
+
+`workloads/filled-disk.json`, write stall of the affected groups, p50 and maximum in ms:
+
+| Version; load average | Control | The disk fills |
+|---|---|---|
+| First version; 280 | 107, 178 | 4,456, 6,362 |
+| With the report as slow; 210 | 111, 205 | 56, 333 |
+| The same with creates only; 190 | 89, 123 | 62, 269 |
+FILL
 ## Not solved
 
 - A put with a lost attempt cannot be refused for certain while a member that may hold it is down, since `declare-lost` could commit it. That is rule X, not space.

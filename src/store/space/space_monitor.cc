@@ -31,6 +31,7 @@ constexpr Duration kHeadroomHalfLife = 20s;
 constexpr Duration kNoSpaceHoldTime = 1s;
 constexpr Duration kPauseHoldTime = 1s;
 constexpr uint64_t kMinMaintenanceBytes = 2 * kMebibyte;  // Unless the store is tiny.
+constexpr uint64_t kMinSalvageBytes = 6 * kMebibyte;
 constexpr uint64_t kMinDeleteRoundBytes = 16 * kKibibyte;
 constexpr Duration kMinIdleTime = 150ms;  // Garbage collection looks for a victim in this time.
 
@@ -188,9 +189,11 @@ void SpaceMonitor::MeasureSpace() {
   reserve_bytes_ = std::min(ComputeReserveBytes(capacity_bytes, used_bytes_),
                             std::max(kMebibyte, (used_bytes_ + disk_available_bytes_) / 16));
   // Unlike the capacity, the end of the file system cannot be passed for the moment of a merge or a collection.
-  // A salvage writes the whole index again before it frees the damaged one.
-  maintenance_bytes_ = std::max(std::min(std::max(reserve_bytes_, kMinMaintenanceBytes), used_bytes_ / 8),
-                                state_.index.directory().file_bytes());
+  // A salvage writes the whole index again before it frees the damaged one. A store that is mostly index would lose
+  // half of its disk to that, and be full after its upgrade.
+  const uint64_t salvage_bytes = std::min(state_.index.directory().file_bytes(), kMinSalvageBytes + used_bytes_ / 32);
+  maintenance_bytes_ =
+      std::max(std::min(std::max(reserve_bytes_, kMinMaintenanceBytes), used_bytes_ / 8), salvage_bytes);
   if (free_bytes_ >= GetFloorBytes()) round_start_index_bytes_ = state_.accepted_index_bytes;
   // A store that has only its reserve file is full, however large that is.
   const uint64_t surplus_bytes = SubtractOrZero(context.file_system.reserve_bytes(), GetMaxReserveFileBytes());
