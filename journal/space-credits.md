@@ -74,8 +74,9 @@ All ran beside builds and tests on 32 cores, so only runs of the same moment com
 | 30 minutes; 100 to 600 | 17.7 | 109 | |
 | 150 s; about 110 | 21.2 | 77 | 66 |
 | 110 s; about 60 | 6.9 | | 7.0 |
-TABLE
-No request failed and no store became full. The target of 1.5 times is missed on a machine without a free core. I suspected the delay of syncs while collection lags, and limited it to fast writers:
+| 110 s; about 130, final version | 7.5 | 11.1 | |
+
+No request failed and no store became full. The target of 1.5 times is missed in the long run, on a machine without a free core, and just met in the last short one. I suspected the delay of syncs while collection lags, and limited it to fast writers:
 6.4 ms in the third row's run, which shows no gain, so that change is not kept.
 
 `workloads/filled-disk.json`, write stall of the affected groups, p50 and maximum in ms:
@@ -85,8 +86,11 @@ No request failed and no store became full. The target of 1.5 times is missed on
 | First version; 280 | 107, 178 | 4,456, 6,362 |
 | With the report as slow; 210 | 111, 205 | 56, 333 |
 | The same with creates only; 190 | 89, 123 | 62, 269 |
-FILL
+| Final version, two runs; 130 | 46, 58; 86, 147 | 54, 73; 59, 148 |
+| Before the credits, alternating with those | 56, 89; 30, 41 | 40, 579; 34, 617 |
+
 ## Not solved
 
+- Garbage collection and merges go on while another program takes every freed block, and can then cost more than they free. In `ContendedDiskTest` a reserve of 1 MB lasts for about 290 deletes.
 - A put with a lost attempt cannot be refused for certain while a member that may hold it is down, since `declare-lost` could commit it. That is rule X, not space.
 - A returning voter without space for the tombstones that it has missed holds the purge horizon. It could omit those that all other voters have, but that changes a safety rule.

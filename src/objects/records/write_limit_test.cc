@@ -1,4 +1,4 @@
-// How a group goes on while some of its stores have a write limit.
+// How a group goes on while some of its stores lack credit.
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

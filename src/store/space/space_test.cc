@@ -233,11 +233,13 @@ TEST_P(ContendedDiskTest, EveryDeleteWithCreditAndLaterNoopsBecomeDurable) {
     return store_.WaitUntil([&, sequence = store_->RequestSync()] { return store_->GetDurableSequence() >= sequence; });
   };
   uint64_t key = 0;
-  for (; key < kKeyCount && (store_->HasCredit(SpaceUse::kDelete) || key < kMinDeleteCount); ++key) {
-    ASSERT_TRUE(store_.WaitUntil([&] { return store_->HasCredit(SpaceUse::kDelete); })) << key;
+  const auto has_credit = [&] { return store_->HasCredit(SpaceUse::kDelete); };
+  // A poll may end the credit for good, once the other program has won enough of the reserve.
+  for (; key < kKeyCount && (key < kMinDeleteCount ? store_.WaitUntil(has_credit) : has_credit()); ++key) {
     Delete(key * 7 % kKeyCount);
     ASSERT_TRUE(key % 8 != 0 || sync()) << key;
   }
+  EXPECT_GE(key, kMinDeleteCount);
   for (int count = 0; count < 20; ++count) {
     store_.AppendAndApply(0, LogEntry{.record = {.position = {1, ++last_index_}}});
     ASSERT_TRUE(sync());
