@@ -60,7 +60,7 @@ TEST_F(RecoveryScheduleTest, OneGroupUsesBothSourcesInOneRunEach) {
   schedule_.AddGroup(0);
   while (RunRound()) continue;
   ExpectEachRecordOnce(1);
-  EXPECT_NEAR(requests_[1].size(), kRecordCount / 2, 5);
+  EXPECT_NEAR(requests_[1].size(), kRecordCount / 2.0, 5);
   EXPECT_EQ(CountSeeks(1) + CountSeeks(2), 2);
 }
 

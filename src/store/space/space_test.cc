@@ -193,6 +193,7 @@ class ContendedFileSystem : public SmallFileSystem {
     const uint64_t new_block_bytes = ((end + 4095) / 4096 - (size + 4095) / 4096) * 4096;
     if (new_block_bytes > GetSpace({}).available_bytes) return MakeError(StatusCode::kNoSpace, "injected ENOSPC");
     total_bytes += end - size - new_block_bytes;
+    // NOLINTNEXTLINE(bugprone-parent-virtual-call): this replaces the parent's check, which counts bytes, not blocks.
     return FileSystem::Write(file, offset, parts);
   }
 
