@@ -94,3 +94,5 @@ No request failed and no store became full. The target of 1.5 times is missed in
 - Garbage collection and merges go on while another program takes every freed block, and can then cost more than they free. In `ContendedDiskTest` a reserve of 1 MB lasts for about 290 deletes.
 - A put with a lost attempt cannot be refused for certain while a member that may hold it is down, since `declare-lost` could commit it. That is rule X, not space.
 - A returning voter without space for the tombstones that it has missed holds the purge horizon. It could omit those that all other voters have, but that changes a safety rule.
+- Staged blobs may use a voter's credit down to that of admitted payloads, and leave half a reserve for records. If their puts fail and more records than that follow, the voter falls behind, and the release of those blobs
+  needs its vote once another voter is down. We had removed this known issue, but its test fails in 4 of 8 concurrent runs.

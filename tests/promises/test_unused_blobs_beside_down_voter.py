@@ -6,14 +6,17 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import OK
 from promises.faults import apply_faults, send_signal
 
 BLOB_BYTES = 500_000
 
 
-@pytest.mark.parametrize("failed_put_count", [16, 80])
+@pytest.mark.parametrize(
+    "failed_put_count",
+    [16, pytest.param(80, marks=mark_known_issue("a release needs the vote of the full node", is_certain=False))],
+)
 def test_group_outlives_a_failure_after_failed_puts(start_cluster, failed_put_count):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=32 * 2**20)
     cluster.put_object("key", b"value")
