@@ -13,3 +13,4 @@ and the last page then set the source's horizon. The copy claimed tombstones tha
 
 **Test.** `tests/promises/test_purge_horizon_after_rebuild.py`. At first it failed without the fix in only 4 of 8 runs: a checkpoint could follow the entry that it damages, and the start then
 replayed no damage. It now repeats that entry until no checkpoint follows, and failed without the fix in 16 of 16 runs.
+Rule K later refused the repetition, 3 s after the stopped follower's last acknowledgement, and 6 of 10 concurrent runs timed out. The stores now start with a capacity at which they send no credit notice: 10 of 10 runs passed, and 6 of 6 failed without the fix.

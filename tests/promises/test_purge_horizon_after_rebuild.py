@@ -1,6 +1,7 @@
 """A damaged copy is rebuilt from a source whose purge horizon is lower than its own."""
 
 import contextlib
+import json
 import os
 import struct
 
@@ -71,8 +72,16 @@ def damage_journal(cluster, client, node):
     zero_batch_header(cluster, node, payload)
 
 
+def set_capacity_of_restarts(cluster, capacity_bytes):
+    settings_path = cluster.directory / "cluster.json"
+    settings_path.write_text(json.dumps({**json.loads(settings_path.read_text()), "capacity_bytes": capacity_bytes}))
+
+
 def test_deleted_keys_stay_absent_after_the_rebuild_of_a_damaged_copy(start_cluster):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=2**28, eviction_delay_ms=1000)
+    # Stores of 2**30 bytes send no credit notice. After one, the primary would stop appending once its only follower
+    # has acknowledged nothing for 3 s (rule K), and damage_journal could not repeat its entries.
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=2**30, eviction_delay_ms=1000)
+    set_capacity_of_restarts(cluster, 2**28)  # A smaller store writes more checkpoints during its rebuild.
     cluster.wait_until_clean()
     absent = cluster.run_json("locate", "key")["targets"][-1]
     delete_keys_without_node(cluster, absent)
