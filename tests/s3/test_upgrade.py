@@ -165,8 +165,14 @@ def test_an_old_gateway_serves_at_version_2_and_names_the_cause_at_version_3(sel
 
     assert len(cluster.run_json("finish-upgrade", "--yes")["refused_clients"]) == 1
     cluster.wait_until_clean()
-    with pytest.raises(ClientError, match="cluster version 3 needs 0.3.0 or later"):
-        old.put_object(Bucket="clips", Key="single", Body=b"refused")
+
+    def get_refusal_cause():
+        """Returns None if the watchdog of release 0.2.0 precedes its client's timeout, which has the same duration."""
+        with pytest.raises(ClientError) as raised:
+            old.put_object(Bucket="clips", Key="single", Body=b"refused")
+        return None if "no progress for" in str(raised.value) else str(raised.value)
+
+    assert "cluster version 3 needs 0.3.0 or later" in wait_until(get_refusal_cause, "the timeout of the client")
     with run_gateway(cluster) as (endpoint, _):
         assert read_bucket(endpoint.create_client()) == expected
 
