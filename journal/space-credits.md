@@ -24,6 +24,7 @@ The file holds 1.75% of a large store, which was never usable. An empty store ho
 
 - **Wrong guess: that a reserve which depends on the capacity can be held.** It is 64 MiB for an empty store on a large disk. A small store whose disk was filled then had no credit for records, and stopped its groups' puts. The reserve now shrinks with what the store can have.
 - **A salvage writes the whole index before it frees the old one**, so the maintenance reserve is at least the index. That is free above about 25 KB an object, where the index is under 1%; at 4 KB it costs about 2% of a disk. Without a limit, stores of the last release that are mostly index were full after their upgrade, so it ends at 6 MiB plus 1/32 of the store, and one known issue stays. More free space then made the salvage stop compressing, and the test still failed; its threshold is now half of the disk.
+- **A new store allocated its reserve file only at its next periodic measurement**, up to 1 s after its first write. A file system that was filled in that second left no credit for deletes (6 of 6 runs). The first write now triggers a measurement (0 of 6).
 - **Deletes of uncached keys are garbage that only a checkpoint finds.** A store now waits for one before it calls itself full, and staged chunks wait for garbage collection as small puts did.
 
 ## Credits

@@ -726,6 +726,8 @@ TEST_F(SalvageTest, ScrubRewritesTheIdentityAndTheSyncMark) {
   Reopen();
   store_.AppendAndApply(0, MakePut(1, "key", MakePayload(1, 50)));
   store_.Sync();
+  // A store that lacks its reserve file too counts as deleted.
+  ASSERT_TRUE(store_.WaitUntil([&] { return fs::exists(GetLayout().reserve()); }));
   const std::vector<fs::path> paths = {GetLayout().identity(), GetLayout().identity_backup(), GetLayout().sync_mark()};
   const std::string identity = ReadContent(paths[0]);
   for (const bool removes_files : {false, true}) {

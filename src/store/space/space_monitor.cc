@@ -132,7 +132,10 @@ void SpaceMonitor::Poll(TimePoint now) {
   const auto& switches = state_.context.options.fault_switches;
   const bool disk_full = switches && switches->disk_full;
 
-  if (now < next_poll_time_ && free_bytes_ - GetFreeBytes() < static_cast<int64_t>(reserve_bytes_ / 16) &&
+  // An empty store has no reserve file, and needs one as soon as it has data.
+  const bool has_first_write = used_bytes_ == 0 && CountUnmeasuredBytes() != 0;
+  if (now < next_poll_time_ && !has_first_write &&
+      free_bytes_ - GetFreeBytes() < static_cast<int64_t>(reserve_bytes_ / 16) &&
       (reserve_inodes_ == 0 || created_file_count_ < reserve_inodes_ / 8) &&
       measured_no_space_count_ == state_.context.file_system.no_space_count() &&
       disk_full == used_bytes_at_disk_full_.has_value() && measured_generation_ == state_.totals.committed_generation) {
