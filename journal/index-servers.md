@@ -57,7 +57,7 @@ compacts its own range. The first listings after a mass delete still pay for it.
 | Finding | Cause | Change |
 |---|---|---|
 | Idle servers used a whole core each at 300 nodes | A round that was not confirmed after 10 ms started another. A rotation takes longer than that, so each round started the next. | Only the voters of unconfirmed groups are polled again, ahead of the rotation |
-| Page p99 438 ms at 1,500 nodes | Probably that each retry during a failover was a whole rotation | The same. At 300 nodes the p99 went from 58 to 45 ms. At 1,500 it is not confirmed: the one later run had 1.3 s, beside a read stall of 1.2 s, while the host withheld CPU time. |
+| Page p99 438 ms at 1,500 nodes | Probably that each retry during a failover was a whole rotation | The same. At 300 nodes the p99 went from 58 to 45 ms. At 1,500 two later runs had 272 ms and 1.3 s, the latter beside an unexplained read stall of 1.2 s while the host withheld CPU time. A rotation of 75 ms and a failover of over 100 ms leave no room for the target of 150 ms. |
 | At 42,000 deletes a second, up to half of the groups were omitted | A page from a voter behind the cursor's source is ignored, and blocked its group for the timeout of 2 s. Followers were also scanned for what the primary was about to push. | Another voter is asked at once; a follower's status waits for the primary's reply; many writes shorten the idle interval. The next run, at 27,000 a second, omitted none. |
 | A listing named an unavailable group only after 30 s | Without monitors the request was relayed, and silence on a relayed route did not count | It counts after 2 s |
 | The simulator's rows lacked keys | A feed page that a batch had made longer than its limit counted as the last | Fixed in the feed |
