@@ -46,3 +46,7 @@ At the peak a request costs the nodes 82 µs, three fifths of it in the kernel. 
 6. **CPU per request** is 3 times the cost of its messages.
 
 Wrong guess: I expected the rack's silence to dominate the run at the peak. It was one generator's machine, and without `slowest_groups` the report's quantiles would have blamed the failover.
+
+## With the feed and the index servers
+
+**Question for many machines.** On one machine, 1,500 nodes missed the target for a page at 50 pages a second, with the cores saturated. Do 1,200 nodes serve 2,000 pages a second when index servers have machines of their own, and what do their polls cost the nodes?
