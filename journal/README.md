@@ -161,6 +161,7 @@ bug, named after its symptom.
 - [The promise check](promise-check.md)
 - [An independent check of witnesses and quarantine](history-check.md)
 - [An independent check of uploads, the bucket fence and lifecycle rules](upload-check.md)
+- [An independent check of log-only voters, sorted segments and credits](full-node-check.md)
 - [The fault campaign on real processes](fault-campaign.md)
 - [Measuring stalls](measuring-stalls.md)
 - [Probes, controls and slow links](probes.md)

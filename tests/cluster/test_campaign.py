@@ -4,6 +4,7 @@ import pytest
 
 import listing_campaign
 from campaign import Planner, run_round
+from stand_in_campaign import StandInPlanner
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3, 4])
@@ -16,6 +17,13 @@ def test_campaign_round_passes(unstarted_cluster, seed):
 def test_listing_campaign_round_passes(unstarted_cluster, seed):
     planner = listing_campaign.ListingPlanner(seed, allow_long_outages=False)
     report = listing_campaign.run_round(unstarted_cluster, planner, episode_count=2 if seed == 1 else 6)
+    assert report["listings"] > report["failed_listings"]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", [100, 200])
+def test_stand_in_campaign_round_passes(unstarted_cluster, seed):
+    report = listing_campaign.run_round(unstarted_cluster, StandInPlanner(seed), episode_count=3)
     assert report["listings"] > report["failed_listings"]
 
 
