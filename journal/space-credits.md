@@ -25,6 +25,7 @@ The file holds 1.75% of a large store, which was never usable. An empty store ho
 - **Wrong guess: that a reserve which depends on the capacity can be held.** It is 64 MiB for an empty store on a large disk. A small store whose disk was filled then had no credit for records, and stopped its groups' puts. The reserve now shrinks with what the store can have.
 - **A salvage writes the whole index before it frees the old one**, so the maintenance reserve is at least the index. That is free above about 25 KB an object, where the index is under 1%; at 4 KB it costs about 2% of a disk. Without a limit, stores of the last release that are mostly index were full after their upgrade, so it ends at 6 MiB plus 1/32 of the store, and one known issue stays. More free space then made the salvage stop compressing, and the test still failed; its threshold is now half of the disk.
 - **A new store allocated its reserve file only at its next periodic measurement**, up to 1 s after its first write. A file system that was filled in that second left no credit for deletes (6 of 6 runs). The first write now triggers a measurement (0 of 6).
+- **Wrong guess: that a failed write beside free space means a quota.** Merges now reach the maintenance reserve through failed writes, and free much before the next measurement, so stores reported themselves full with megabytes free. The free blocks are now read when the write fails.
 - **Deletes of uncached keys are garbage that only a checkpoint finds.** A store now waits for one before it calls itself full, and staged chunks wait for garbage collection as small puts did.
 
 ## Credits
@@ -97,3 +98,4 @@ No request failed and no store became full. The target of 1.5 times is missed in
 - A returning voter without space for the tombstones that it has missed holds the purge horizon. It could omit those that all other voters have, but that changes a safety rule.
 - Staged blobs may use a voter's credit down to that of admitted payloads, and leave half a reserve for records. If their puts fail and more records than that follow, the voter falls behind, and the release of those blobs
   needs its vote once another voter is down. We had removed this known issue, but its test fails in 4 of 8 concurrent runs.
+- A merge that stops compressing can multiply a very compressible index, and with it the maintenance reserve: 0.3 MB became 4.4 MB on a disk of 16 MB, which then stayed full. We saw it only after such a false report of a quota.

@@ -48,8 +48,7 @@ Status ReservingFileSystem::CreateEntry(const std::filesystem::path& path, const
   for (;;) {
     const Status status = create();
     if (status.code() != StatusCode::kNoSpace) return status;
-    ++no_space_count_;
-    const DiskSpace disk = base_.GetSpace(layout_.directory);
+    const DiskSpace disk = CountNoSpaceError();
     const bool lacks_blocks =
         disk.available_bytes < kJournalBytes && (disk.total_inodes == 0 || disk.available_inodes != 0);
     if (!(lacks_blocks ? ReleaseBytes(kBlockBytes, GetKeptBytes(path)) : ReleaseInode())) return status;
@@ -60,7 +59,7 @@ Status ReservingFileSystem::Write(const File& file, uint64_t offset, std::span<c
   for (;;) {
     const Status status = base_.Write(file, offset, parts);
     if (status.code() != StatusCode::kNoSpace) return status;
-    ++no_space_count_;
+    CountNoSpaceError();
     uint64_t end = offset;
     for (const std::string_view part : parts) end += part.size();
     // A failed write keeps the blocks that it has got. One within the file's size fills a hole.
@@ -108,6 +107,13 @@ void ReservingFileSystem::GrowReserve(uint64_t size) {
   std::ignore = base_.Allocate(*reserve_file_, size);  // A failure may have allocated a part.
   const uint64_t old_bytes = reserve_bytes_.exchange(reserve_file_->GetSize());
   released_bytes_ = SubtractOrZero(released_bytes_ + old_bytes, reserve_bytes_);
+}
+
+DiskSpace ReservingFileSystem::CountNoSpaceError() {
+  const DiskSpace disk = base_.GetSpace(layout_.directory);
+  if (disk.available_bytes >= kJournalBytes) ++quota_error_count_;
+  ++no_space_count_;
+  return disk;
 }
 
 uint64_t ReservingFileSystem::GetKeptBytes(const std::filesystem::path& path) const {

@@ -245,8 +245,9 @@ void SpaceMonitor::MeasureInodes(const DiskSpace& disk) {
 void SpaceMonitor::UpdateSpaceState(TimePoint now) {
   // A quota does not show in the measurement, but only in failed writes.
   const ReservingFileSystem& file_system = state_.context.file_system;
-  const uint64_t no_space_count = file_system.no_space_count();
-  if (std::exchange(measured_no_space_count_, no_space_count) != no_space_count &&
+  measured_no_space_count_ = file_system.no_space_count();
+  const uint64_t quota_error_count = file_system.quota_error_count();
+  if (std::exchange(measured_quota_error_count_, quota_error_count) != quota_error_count &&
       SubtractOrZero(disk_available_bytes_, maintenance_bytes_ + state_.context.spare_segments.bytes()) >
           2 * reserve_bytes_ + usage_.freeing_bytes) {
     no_space_end_time_ = now + kNoSpaceHoldTime;

@@ -94,6 +94,7 @@ class SpaceMonitor {
   uint64_t written_bytes_ = 0;       // Since the last measurement.
   uint64_t created_file_count_ = 0;  // Likewise.
   uint64_t measured_no_space_count_ = 0;
+  uint64_t measured_quota_error_count_ = 0;
   TimePoint no_space_end_time_;  // Until then, the store is full because a write has failed.
   Generation measured_generation_ = 0;
   uint64_t measured_segment_bytes_ = 0;              // SegmentTable::written_bytes.
