@@ -50,3 +50,20 @@ Wrong guess: I expected the rack's silence to dominate the run at the peak. It w
 ## With the feed and the index servers
 
 **Question for many machines.** On one machine, 1,500 nodes missed the target for a page at 50 pages a second, with the cores saturated. Do 1,200 nodes serve 2,000 pages a second when index servers have machines of their own, and what do their polls cost the nodes?
+
+Commit dc3c87e, on other machines than above, with 4 cores for each monitor and 8 index servers in 4 slices on machines of their own. 1,200 nodes serve 270,000 requests a second; one run of each row. No run had a violation or a false down mark.
+The noise differs between the two sets of machines, so only the listings can be compared with the first table.
+
+| Phase | Listings | Measured | Limit | Where the time goes | Why the last were last |
+|---|---|---|---|---|---|
+| Read; write, before the first fault | None | 16, 70 ms; 27, 108 ms | 10; 21 ms | 1.6 in nodes, 1.0 sending, 1.0 waiting for the disk, 3.4 idle, 0.9 steal. An index server uses 0.3 cores | Not traced; eight racks had 1.6 to 4 cores of steal |
+| | 2,000 a second | 17, 84 ms; 31, 134 ms | The same | 1.8 in nodes, 1.2 sending, 1.6 waiting for the disk, 2.0 idle, 1.1 steal | Likewise |
+| A page of 1,000 keys, through the faults | 2,000 a second | 285 ms, 5.3 s; 90% within 561 ms | 80 ms: two round trips, and a rotation of 1,200 polls at 20,000 a second | An index server uses 1.4 cores, its loop 0.44. Five of the eight machines had 2 to 3.5 cores of steal. Pages wait for confirmations | 289 of 99,022 failed as unavailable. The errors name primaries in three racks, mostly rack 20 |
+| Write stall of a group, control | None | 41, 61, 138 ms | 21 ms | As above | 17 of the 30 slowest came from one generator |
+| Write stall of a group, silent rack | None | 69, 140, 357 ms | 42 ms | As above | 18 of the 30 slowest had a voter in one other rack |
+| | 2,000 a second | 122, 338, 2,711 ms; control 59, 171, 619 | 42 ms | As above | All 30 slowest had one of their two remaining voters in rack 20 |
+
+Listings went from 4 pages a second at 1.25 s to 2,000 at 0.29 s, for 14% more node CPU. The target, a p99 of 100 ms, is missed by far. **What stands in the way:** a page needs the second-fastest voter of *every* group, so its wait is the maximum over
+the cluster's machines, and with a rack down, one slow machine delays every page. No group's write took over 2.7 s, yet pages failed after 4.5 s; I have not found out why their groups stayed unconfirmed. False takeovers are unchanged: 18,249 and 25,122 in 50 s.
+
+Another 609 pages failed by a defect of `bench`, now fixed: they showed the keys through which its generators meet.

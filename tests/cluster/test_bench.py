@@ -239,6 +239,17 @@ def start_generators(directory, arguments, records):
         return list(executor.map(start_generator, range(len(records))))
 
 
+def test_several_generators_list_only_the_keys_of_the_load(cluster, tmp_path):
+    records = [tmp_path / f"record-{index}" for index in range(2)]
+    path = write_workload(tmp_path, make_workload(1, mix={"create": 1, "list": 1}, ops_per_s=40))
+    arguments = ["-c", cluster.config_path, "bench", path, "--generators=2", "--run-id", 4]
+    assert [process.wait(TIMEOUT_S) for process in start_generators(tmp_path, arguments, records)] == [0, 0]
+    run_kaskade("bench-merge", *records, "--json", tmp_path / "report.json")
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert_no_errors(report)
+    assert report["listings"] > 0
+
+
 @pytest.mark.parametrize("fault_source", ["external", "map"])
 def test_several_generators_report_a_fault_from_outside(cluster, tmp_path, fault_source):
     records = [tmp_path / f"record-{index}" for index in range(3)]

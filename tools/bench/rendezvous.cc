@@ -18,7 +18,7 @@ constexpr uint64_t kSilenceTimeoutS = 180;
 }  // namespace
 
 std::string Rendezvous::GetBeaconKey(uint32_t generator) const {
-  return fmt::format("{}generator/{}", key_prefix_, generator);
+  return fmt::format("{}-generator/{}", key_prefix_, generator);  // Sorts before the start of every listing.
 }
 
 Status Rendezvous::Join(const std::string& config_path, const RunRecord& record) {

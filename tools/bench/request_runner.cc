@@ -71,7 +71,8 @@ void RequestRunner::Complete(Sample& sample, const Status& status) {
 }
 
 std::string RequestRunner::GetStartAfter(const Sample& listing) const {
-  return listing.operation.key == 0 ? GetKeyPrefix() : options_.keys.GetName(listing.operation.key - 1);
+  // "/" sorts after the generators' beacons, and before every key's number.
+  return listing.operation.key == 0 ? GetKeyPrefix() + "/" : options_.keys.GetName(listing.operation.key - 1);
 }
 
 void RequestRunner::CompleteListing(Sample& sample, std::span<const PageEntry> entries, bool is_truncated) {
