@@ -77,3 +77,9 @@ Both now hide it.
 
 No round had more than 9 nodes, and none was checked for a stand-in. Batches came only from the gateway. The checks of batches for S3 keys have unit tests only, since the C API has no batches.
 After a restore of the site new versions may have lower terms, and `mirror_bucket.py` would then take them for older ones; that was read, not run.
+
+## A gap in F6 that the gate found
+
+`test_whole_site_is_restored[equal-*]` failed in 3 of 18 runs, and a listing showed a lost key. The restored log had a lower term and the same length, and the two followers that answered first had not applied its last entry. They looked like
+lagging voters. Such a pair now confirms nothing, so the consumer waits for the primary or the next commit notice. A status with the term of its last entry would decide at once, and would also cover lost writes in the very term of the backup
+beside followers that have applied nothing since the restore, which this rule does not. Like the rest of F6, it is not in the model yet.

@@ -139,7 +139,8 @@ void SliceFollower::UpdateSummary(GroupIndex index) {
                     [](const auto& voter) { return std::pair(voter.second->row_version, voter.first); });
   for (size_t first = 0; first < voters.size(); ++first) {
     for (size_t second = first + 1; second < voters.size() && summary.pairs.size() < kReplicaCount; ++second) {
-      if (IsFeedPair(voters[first].first, *voters[first].second, voters[second].first, *voters[second].second)) {
+      if (IsFeedPair(voters[first].first, *voters[first].second, voters[second].first, *voters[second].second) &&
+          !cursor.IsUndecidedBy(*voters[first].second, *voters[second].second)) {
         summary.pairs.push_back({voters[first].first.node, voters[second].first.node});
       }
     }

@@ -207,6 +207,7 @@ void ChangeOperation::UpdateTarget(GroupId group_id) {
     const ChangeStreamState::Node& second_state = state_->nodes[second_node];
     const bool are_fresh = first_state.is_fresh && second_state.is_fresh;
     if (!are_fresh || !IsFeedPair(first_state.watch.member(), *first, second_state.watch.member(), *second)) continue;
+    if (GetCursor(group_id).feed.IsUndecidedBy(*first, *second)) continue;
     const ChangeStreamState::Target target{first->lineage, std::max(GetNewestIndex(*first), GetNewestIndex(*second))};
     if (!group.target || target.lineage > group.target->lineage ||
         (target.lineage == group.target->lineage && target.index < group.target->index)) {

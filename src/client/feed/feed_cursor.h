@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "wire/feed_messages.h"
@@ -43,6 +44,13 @@ struct FeedCursor {
   // above `position`. If it stays false, a page of that voter helps, unless its lineage is lower.
   bool Covers(const FeedStatus& status) const {
     return IsComplete() && lineage == status.lineage && position >= status.required_index && !Contradicts(status);
+  }
+  // Rule F6. Whether a pair has entries at the index of `source`, but has applied none of its term. Until it has, they
+  // may be those of a restored site.
+  bool IsUndecidedBy(const FeedStatus& first, const FeedStatus& second) const {
+    return first.lineage == lineage && std::max(first.applied_term, second.applied_term) < source.term &&
+           std::max(first.last_index, second.last_index) >= source.index &&
+           std::max(first.applied_index, second.applied_index) < source.index;
   }
   // Rule F5. Requires: `range` contains `child_range`.
   FeedCursor MakeChild(HashRange child_range) const;

@@ -81,6 +81,17 @@ TEST(FeedCursorTest, ChildContinuesAndTakesOnlyPagesOfItsOwnRange) {
   EXPECT_EQ(child.HandlePage(page).records.size(), 1);
 }
 
+TEST(FeedCursorTest, APairWithUnappliedEntriesAtItsSourceAndALowerTermDecidesNothing) {
+  const FeedCursor cursor{.position = 43, .source = {7, 43}};
+  const FeedStatus lower_term{.applied_index = 42, .last_index = 43, .applied_term = 5};
+  const FeedStatus same_term{.applied_index = 42, .last_index = 43, .applied_term = 7};
+  const FeedStatus shorter{.applied_index = 42, .last_index = 42, .applied_term = 5};
+  EXPECT_TRUE(cursor.IsUndecidedBy(lower_term, lower_term));
+  EXPECT_TRUE(cursor.IsUndecidedBy(shorter, lower_term));
+  EXPECT_FALSE(cursor.IsUndecidedBy(lower_term, same_term));
+  EXPECT_FALSE(cursor.IsUndecidedBy(shorter, shorter));
+}
+
 TEST(FeedWatchTest, KeepsOmittedStatusesAndIgnoresAnOlderReply) {
   FeedWatch watch;
   FeedPollReply snapshot{.token = {5, 1}, .is_snapshot = true, .statuses = {{1, true}, {2, true}}};
