@@ -82,6 +82,15 @@ and has two variants: deletes must work on the full disks if the reserve is left
 `scripts/test all` has run once, in 3,424 s with 20 jobs beside other work, on a commit in the middle of the change to witnesses. The sanitizers and fuzzers passed. It found 10 cluster cases that
 were not yet adapted, two errors of the simulator's checks, a stall of the map after a restore of the site, and the slow long case above.
 
+With the feed, the index servers and credits, the gate has 1,160 cluster cases and 664 files for clang-tidy. At a load average of 110 it took 827 s, of which lint was 394 s and 7,298 core-seconds.
+A second `scripts/test all` shared the cores with eight builds, and was stopped after 38 minutes in its cluster stage, by then 40 minutes out of date. It found eight lint errors and three failures of the simulation stage, all fixed; its long cases,
+sanitizers and fuzzers did not run. What broke between changes that each passed their own tests:
+
+- Nine salvage cases hung, since their `move_primary` relied on graceful restarts doubling the other nodes' probation. They now choose the preferred primary.
+- `release_past_members_unread` was no longer caught, since a second check supplied the payload later. The test now destroys the past member at its release.
+- Two tests of full disks had lost their marks after one pass, and failed in 1 of 8 and 4 of 8 repetitions. Repeat a test before removing its mark.
+- Still intermittent above a load average of 100, with unknown causes: `test_transfer_goes_on_while_its_bytes_move[put]`, also on 34df209, and the setup of `test_reads_continue_after_a_pause_of_the_hung_primary`.
+
 ## Earlier findings
 
 ### What repeating the tests found
