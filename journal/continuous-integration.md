@@ -91,6 +91,10 @@ sanitizers and fuzzers did not run. What broke between changes that each passed 
 - Two tests of full disks had lost their marks after one pass, and failed in 1 of 8 and 4 of 8 repetitions. Repeat a test before removing its mark.
 - Still intermittent above a load average of 100, with unknown causes: `test_transfer_goes_on_while_its_bytes_move[put]`, also on 34df209, and the setup of `test_reads_continue_after_a_pause_of_the_hung_primary`.
 
+The long cases then ran on commit 8fb3eca beside a build, without the installation, with a timeout of 400 s in place of 1,200, and were stopped at about 95%. 228 passed or failed as expected. Two reached that timeout
+(`test_former_primary_frees_the_blob_of_a_discarded_put[29000000]`, `test_writes_that_arrive_around_the_expiry_of_their_blobs`), and one failed in the setup above. In `test_slow_downloads_outlive_the_reuse_of_space[1-False-False]`
+four downloads ended with "the old version is gone". That is not explained yet.
+
 ## Earlier findings
 
 ### What repeating the tests found
