@@ -123,3 +123,8 @@ unit would save the repeated parsing of headers; it was not tried, because files
 
 In a new minimal Debian 12 root, `scripts/test` as the only command passed on 2 cores in 44 minutes (release 0.1.0). `scripts/demo` passed the same way on
 16 cores with disk format 2.
+
+### Two setups that failed once
+
+The gate failed on 5fbb680, whose code had passed it. In `test_second_site.py` the mirror saw no rescan, presumably since it read from a follower that lacked the purge horizon; the setup now sends one more append. In `test_full_voter.py`
+a node never reported its filled ext4 as full, presumably since blocks became free again; the setup now keeps filling. Neither failure was reproduced, so both causes are guesses, and the second may be in the store.

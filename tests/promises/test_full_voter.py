@@ -8,6 +8,7 @@ import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
 from cluster.full_stores import put_past_full_voter, put_until_refused
+from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory
 from cluster.status_codes import OK
@@ -49,8 +50,12 @@ def test_one_failure_beside_a_file_system_that_another_program_filled(role):
             apply_faults(cluster, action, FULL_NODE)
         put_objects(cluster, keys[:3000])
         cluster.wait_until_clean()
-        fill_file_system(get_data_directory(cluster, FULL_NODE))
-        cluster.wait_for_node(FULL_NODE, full=True)
+
+        def is_full():  # Blocks can become free again after the first ENOSPC.
+            fill_file_system(get_data_directory(cluster, FULL_NODE))
+            return cluster.get_node_status(FULL_NODE)["full"]
+
+        wait_until(is_full, "the node is full")
         put_objects(cluster, keys[3000:])
         kill_voter(cluster, role)
         assert_group_serves(cluster, keys[0].decode())

@@ -29,6 +29,8 @@ def wait_for_purge(source, cursor_path):
         return b"rescan" in source.run("changes", f"s3://{BUCKET}", "--print-cursor", "--cursor", cursor_path).stdout
 
     wait_until(is_purged, "the purge")
+    source.put_object("filler", b"")  # Its append takes the purge horizon to the followers, which may serve the pages.
+    source.wait_until_clean()
 
 
 @pytest.fixture
