@@ -17,6 +17,7 @@
 #include "client/library/client_loop.h"
 #include "gateway/layout.h"
 #include "gateway/s3_request.h"
+#include "gateway/versions/version_keys.h"
 #include "kaskade/blocking.h"
 #include "kaskade/changes.h"
 #include "wire/key_access.h"
@@ -136,6 +137,8 @@ void PrintS3Change(const Change& change, const Options& options, const Selection
                {"key", key},
                {"version", FormatVersion(info.version)}};
   if (is_put) json["modified_unix_us"] = info.modified_unix_us;
+  if (is_put && gateway::IsPointer(info))
+    json["version_id"] = gateway::FormatVersionId(gateway::FindVersionId(info).value());
   if (is_put && record) {
     json["size"] = record->content.size;
     json["etag"] = gateway::FormatEtag(record->content, record->part_count);

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "client/library/client_loop.h"
 #include "gateway/usage.h"
+#include "gateway/versions/version_keys.h"
 #include "kaskade/blocking.h"
 #include "map/index_slices.h"
 #include "wire/admin_json.h"
@@ -25,7 +26,7 @@ Result<UsageReport> ScanUsage(const std::string& config_path, Duration timeout) 
       OpenClientAs({Role::kAdmin}, config_path, {.timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)});
   KASKADE_RETURN_IF_ERROR(client.status());
   UsageReport report;
-  for (const std::string_view prefix : {std::string_view(), kS3KeyPrefix}) {
+  for (const std::string_view prefix : {std::string_view(), kS3KeyPrefix, gateway::kVersionPrefix}) {
     ListOptions options{.prefix = std::string(prefix), .limit = kScanPageSize};
     for (bool has_more = true; has_more;) {
       const auto page = WaitForCallback<Result<ListPage>>([&](auto done) { (*client)->List(options, done); });

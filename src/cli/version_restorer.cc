@@ -4,6 +4,7 @@
 #include "cli/restore_command.h"
 #include "client/object_codec.h"
 #include "gateway/multipart/upload_keys.h"
+#include "gateway/versions/version_keys.h"
 #include "kaskade/blocking.h"
 #include "wire/key_access.h"
 
@@ -24,7 +25,7 @@ bool IsInternalS3Record(const ObjectInfo& info, bool is_delete, bool is_key_abse
     return is_delete || !is_key_absent || !gateway::HasRecord(info);
   if (is_delete) return !key.starts_with(gateway::kObjectPrefix);
   const std::optional<gateway::ObjectRecord> object = FindS3Object(info);
-  return !object || object->placeholder;
+  return !object || object->placeholder || gateway::IsPointer(info);
 }
 
 // Whether a version is from before the fork that `record` has lost. Neither the terms nor the times of two histories

@@ -30,6 +30,7 @@ Task<HttpResponse> HandleHeadBucket(Context& context);
 Task<HttpResponse> HandleDeleteBucket(Context& context);
 Task<HttpResponse> HandleGetBucketLocation(Context& context);
 Task<HttpResponse> HandleGetBucketVersioning(Context& context);
+Task<HttpResponse> HandlePutBucketVersioning(Context& context);
 
 // configuration_handlers.cc
 Task<HttpResponse> HandleGetBucketPolicy(Context& context);

@@ -13,7 +13,9 @@ std::pair<BucketIdentity, std::string> ParseObjectKey(std::string_view native_ke
   return {bucket, std::string(rest)};
 }
 
-std::string MakeObjectTag(std::string quoted_etag) { return std::move(quoted_etag.replace(0, 1, kObjectTagPrefix)); }
+std::string MakeObjectTag(std::string quoted_etag, std::string_view prefix) {
+  return std::move(quoted_etag.replace(0, 1, prefix));
+}
 
 Metadata EncodeObjectRecord(const ObjectRecord& record) {
   Metadata metadata = EncodeRecord(record);

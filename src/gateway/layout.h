@@ -78,6 +78,13 @@ enum class BucketState : uint8_t {
   kUnindexed,  // Release 34df209 wrote it beside layout s3.v1. It exists, but the index must have it first.
 };
 
+// Of a bucket's primary record and of its copies.
+enum class Versioning : uint8_t {
+  kOff,       // Never stored.
+  kEnabling,  // Writes wait until the fence is raised. Only a primary record has it. Setting kOff cancels the change.
+  kEnabled,
+};
+
 // The payload of a replica of the index of buckets.
 struct BucketIndexRecord {
   bool complete = false;
@@ -140,6 +147,7 @@ inline constexpr const char* kExtensionName = "s3.v2";
 inline constexpr const char* kDeletedBucketName = "s3.deleted";
 // Replaces kRecordName in state kCreating, so that a gateway of layout s3.v1 does not take the record for a bucket.
 inline constexpr const char* kCreatingBucketName = "s3.creating";
+inline constexpr const char* kVersioningName = "s3.versioning";
 inline constexpr const char* kSweepRecordName = "s3.sweep";
 
 template <typename Record>
@@ -149,7 +157,7 @@ Metadata EncodeRecord(const Record& record, const char* name = kRecordName) {
 
 // An object's tag is this, its ETag without quotes, and a terminator. Objects of releases up to 0.2.0 have none.
 inline constexpr std::string_view kObjectTagPrefix = "o";
-std::string MakeObjectTag(std::string quoted_etag);
+std::string MakeObjectTag(std::string quoted_etag, std::string_view prefix = kObjectTagPrefix);
 Metadata EncodeObjectRecord(const ObjectRecord& record);
 
 template <typename Record>

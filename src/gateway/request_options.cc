@@ -69,6 +69,10 @@ std::vector<Field> GetStoredHeaders(const S3Request& request) {
   return headers;
 }
 
+ObjectName GetVersionedName(const Context& context) {
+  return {context.name.bucket, context.name.key, ParseVersionId(context.request.FindParameter("versionId"))};
+}
+
 WriteCondition GetWriteCondition(const S3Request& request) {
   WriteCondition condition;
   condition.if_match = FindEtags(request, "if-match");

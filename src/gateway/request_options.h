@@ -20,6 +20,9 @@ inline constexpr uint64_t kMaxPageSize = 1000;
 // Returns the standard headers and the user metadata to store.
 std::vector<Field> GetStoredHeaders(const S3Request& request);
 
+// Returns the request's object, with the parameter versionId.
+ObjectName GetVersionedName(const Context& context);
+
 // Reads If-Match and If-None-Match.
 WriteCondition GetWriteCondition(const S3Request& request);
 

@@ -1,6 +1,7 @@
 #include "gateway/responses.h"
 
 #include "gateway/http/date.h"
+#include "gateway/versions/version_keys.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -30,6 +31,10 @@ HttpResponse MakeEmptyResponse(int status) {
   HttpResponse response;
   response.status = status;
   return response;
+}
+
+void AddVersionIdHeader(HttpResponse& response, std::optional<Version> version_id, std::string_view name) {
+  if (version_id) response.AddHeader(name, FormatVersionId(*version_id));
 }
 
 void AddChecksumHeader(HttpResponse& response, const Checksum& checksum, uint32_t part_count) {

@@ -15,6 +15,10 @@ HttpResponse MakeUploadResponse(const Content& content, HttpResponse response = 
 XmlWriter StartCopyResult(std::string_view root_name, const Content& content, std::optional<uint64_t> modified_unix_us);
 HttpResponse MakeEmptyResponse(int status);
 
+// Does nothing if `version_id` is unset.
+void AddVersionIdHeader(HttpResponse& response, std::optional<Version> version_id,
+                        std::string_view name = "x-amz-version-id");
+
 // These do nothing if there is no checksum.
 void AddChecksumHeader(HttpResponse& response, const Checksum& checksum, uint32_t part_count = 0);
 void AddChecksumElement(XmlWriter& xml, const Checksum& checksum, uint32_t part_count = 0);

@@ -54,10 +54,12 @@ inline constexpr ErrorCode kNoSuchCorsConfiguration{404, "NoSuchCORSConfiguratio
 inline constexpr ErrorCode kNoSuchKey{404, "NoSuchKey"};
 inline constexpr ErrorCode kNoSuchLifecycleConfiguration{404, "NoSuchLifecycleConfiguration"};
 inline constexpr ErrorCode kNoSuchUpload{404, "NoSuchUpload"};
+inline constexpr ErrorCode kNoSuchVersion{404, "NoSuchVersion"};
 inline constexpr ErrorCode kMethodNotAllowed{405, "MethodNotAllowed"};
 inline constexpr ErrorCode kBucketAlreadyOwnedByYou{409, "BucketAlreadyOwnedByYou"};
 inline constexpr ErrorCode kBucketNotEmpty{409, "BucketNotEmpty"};
 inline constexpr ErrorCode kConditionalRequestConflict{409, "ConditionalRequestConflict"};
+inline constexpr ErrorCode kInvalidBucketState{409, "InvalidBucketState"};
 inline constexpr ErrorCode kMissingContentLength{411, "MissingContentLength"};
 inline constexpr ErrorCode kPreconditionFailed{412, "PreconditionFailed"};
 inline constexpr ErrorCode kInvalidRange{416, "InvalidRange"};
@@ -92,6 +94,19 @@ class InvalidRangeError : public S3Error {
 
  private:
   uint64_t object_size_;
+};
+
+// A read has found a delete marker.
+class DeleteMarkerError : public S3Error {
+ public:
+  DeleteMarkerError(ErrorCode code, std::string version_id)
+      : S3Error(code, "The version {} of the key is a delete marker.", version_id),
+        version_id_(std::move(version_id)) {}
+
+  const std::string& GetVersionId() const { return version_id_; }
+
+ private:
+  std::string version_id_;
 };
 
 // The object was replaced while it was read, and the old version is gone. A new read can succeed.

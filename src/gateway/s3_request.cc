@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "gateway/s3_error.h"
 #include "gateway/text.h"
+#include "gateway/versions/version_keys.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -156,12 +157,6 @@ void ValidateKey(std::string_view key) {
   if (key.empty() || !IsValidUtf8(key)) throw S3Error(kInvalidArgument, "The key must be non-empty UTF-8.");
 }
 
-void ValidateVersionId(std::optional<std::string_view> version_id) {
-  if (version_id && *version_id != "null") {
-    throw S3Error(kInvalidArgument, "Invalid version ID '{}': buckets are unversioned.", *version_id);
-  }
-}
-
 void ValidateHeaderValue(std::string_view name, std::string_view value) {
   const auto is_control = [](uint8_t byte) { return (byte < 0x20 && byte != '\t') || byte == 0x7F; };
   if (std::ranges::any_of(value, is_control)) throw S3Error(kInvalidArgument, "{} has a control character.", name);
@@ -171,18 +166,19 @@ ObjectName ParseCopySource(std::string_view header) {
   const bool has_query = header.find('?') != std::string_view::npos;
   // As in S3, '+' is a space here (journal/bugs/s3-copy-source-plus.md).
   const std::string path = DecodeComponent(TakeToken(header, '?'), UriComponent::kQuery);
+  std::optional<Version> version_id;
   if (has_query) {
     if (TakeToken(header, '=') != "versionId") {
       throw S3Error(kInvalidArgument, "Only versionId may follow '?' in x-amz-copy-source. Percent-encode the key.");
     }
-    ValidateVersionId(header);
+    version_id = ParseVersionId(header);
   }
   std::string_view key = path;
   if (key.starts_with('/')) key.remove_prefix(1);
   const std::string_view bucket = TakeToken(key, '/');
   if (bucket.empty() || key.empty()) throw S3Error(kInvalidArgument, "x-amz-copy-source must be BUCKET/KEY.");
   ValidateKey(key);
-  return {std::string(bucket), std::string(key)};
+  return {std::string(bucket), std::string(key), version_id};
 }
 
 std::optional<ByteRange> RangeHeader::Resolve(uint64_t size) const {

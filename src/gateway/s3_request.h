@@ -49,14 +49,13 @@ S3Request ParseS3Request(const HttpRequest& http, const std::vector<std::string>
 bool IsValidBucketName(std::string_view name);
 // Accepts 1 to kMaxS3KeySize bytes of UTF-8.
 void ValidateKey(std::string_view key);
-// Accepts no version ID, or "null", which is the only version in an unversioned bucket.
-void ValidateVersionId(std::optional<std::string_view> version_id);
 // Accepts text that can be sent as the value of a response header.
 void ValidateHeaderValue(std::string_view name, std::string_view value);
 
 struct ObjectName {
   std::string bucket;
   std::string key;
+  std::optional<Version> version_id;  // Only of a read or a delete.
 };
 
 ObjectName ParseCopySource(std::string_view header);

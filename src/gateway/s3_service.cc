@@ -50,7 +50,12 @@ HttpResponse MakeErrorResponse(const S3Error& error, std::string_view request_id
   if (range_error != nullptr)
     response.AddHeader("Content-Range", fmt::format("bytes */{}", range_error->GetObjectSize()));
   response.status = error.code().http_status;
-  if (error.code() == kNoSuchKey) response.AddHeader("x-amz-delete-marker", "false");
+  if (const auto* marker_error = dynamic_cast<const DeleteMarkerError*>(&error)) {
+    response.AddHeader("x-amz-delete-marker", "true");
+    response.AddHeader("x-amz-version-id", marker_error->GetVersionId());
+  } else if (error.code() == kNoSuchKey) {
+    response.AddHeader("x-amz-delete-marker", "false");
+  }
   return response;
 }
 

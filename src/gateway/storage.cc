@@ -11,6 +11,8 @@ namespace {
 constexpr int kMaxBackoffAttempts = 256;
 constexpr uint32_t kGroupPageSize = 10'000;
 constexpr Duration kMaxBackoff = 400ms;
+constexpr uint64_t kMaxMemorySizePerCopy = uint64_t{8} << 20;
+constexpr uint64_t kMaxCopyMemorySize = 4 * kMaxMemorySizePerCopy;
 
 [[noreturn]] void ThrowError(const Status& status) {
   if (IsListingOverload(status)) throw S3Error(kSlowDown, "{}", status.message());
@@ -94,9 +96,43 @@ Task<WriteResult> Storage::PutBatch(std::string key, Bytes data, Metadata metada
 }
 
 Task<WriteResult> Storage::DeleteBatch(std::string key, Batch batch) {
+  const bool is_counted = !IsRoutedKey(key);
   Completion<Result<Version>> deletion(
       executor_, [&](auto done) { client_.Delete(std::move(key), Condition(), std::move(batch), std::move(done)); });
-  co_return MakeWriteResult(co_await deletion);
+  const WriteResult result = MakeWriteResult(co_await deletion);
+  deleted_key_count_ += static_cast<uint64_t>(is_counted && result.version);
+  co_return result;
+}
+
+Task<WriteResult> Storage::Copy(ObjectInfo source, std::string key, Metadata metadata, Batch batch) {
+  const uint64_t memory_size = std::min(source.size, kMaxMemorySizePerCopy);
+  while (copy_memory_size_ + memory_size > kMaxCopyMemorySize) co_await copy_waiters_.Wait();
+  copy_memory_size_ += memory_size;
+  const auto release_memory = [memory_size](Storage* storage) {
+    storage->copy_memory_size_ -= memory_size;
+    storage->copy_waiters_.NotifyAll();
+  };
+  const std::unique_ptr<Storage, decltype(release_memory)> reservation(this, release_memory);
+  try {
+    co_return co_await CopyPayload(std::move(source), std::move(key), std::move(metadata), std::move(batch));
+  } catch (const ObjectReplacedError&) {
+    co_return WriteResult();
+  }
+}
+
+Task<WriteResult> Storage::CopyPayload(ObjectInfo source, std::string key, Metadata metadata, Batch batch) {
+  std::optional<OpenedDownload> opened = co_await OpenDownload(source.key, ByteRange());
+  if (!opened || opened->download->GetInfo().version != source.version) co_return WriteResult();
+  Bytes chunk = std::move(opened->first_chunk);
+  if (chunk.size() == source.size) {
+    co_return co_await PutBatch(std::move(key), std::move(chunk), std::move(metadata), std::move(batch));
+  }
+  const std::shared_ptr<Upload> upload = StartUpload(std::move(key));
+  while (!chunk.empty()) {
+    co_await WriteChunk(*upload, std::move(chunk));
+    chunk = co_await ReadChunk(*opened->download);
+  }
+  co_return co_await FinishUpload(*upload, std::move(metadata), std::move(batch));
 }
 
 Task<ListPage> Storage::List(std::string prefix, std::string start_after, uint32_t limit, std::string delimiter) {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "gateway/runtime/task.h"
+#include "gateway/runtime/wait_list.h"
 #include "kaskade/client.h"
 
 namespace kaskade::gateway {
@@ -54,7 +55,7 @@ class Storage {
   // Returns the unit of timeouts that must grow with the network's delay: the least duration of the latest calls of
   // Head, which an outage of some groups does not raise, limited to the range from 100 ms to 1 s.
   Duration GetReadLatency() const { return std::clamp<Duration>(std::ranges::min(read_durations_), 100ms, 1s); }
-  // Returns the number of keys that Delete has deleted. Thread-safe.
+  // Returns the number of keys that Delete has deleted, and DeleteBatch unless they are routed. Thread-safe.
   uint64_t GetDeletedKeyCount() const { return deleted_key_count_; }
 
   Task<std::optional<ObjectInfo>> Head(std::string key);
@@ -64,6 +65,9 @@ class Storage {
   // Put and Delete with a batch.
   Task<WriteResult> PutBatch(std::string key, Bytes data, Metadata metadata, Batch batch);
   Task<WriteResult> DeleteBatch(std::string key, Batch batch);
+  // PutBatch with the payload of `source`. The result has no version if that version of `source` is gone. Copies wait
+  // for each other, so that they need a bounded amount of memory together.
+  Task<WriteResult> Copy(ObjectInfo source, std::string key, Metadata metadata, Batch batch);
   // Sends a request to every node.
   Task<ListPage> List(std::string prefix, std::string start_after, uint32_t limit,
                       std::string delimiter = std::string());
@@ -95,11 +99,15 @@ class Storage {
   }
 
  private:
+  Task<WriteResult> CopyPayload(ObjectInfo source, std::string key, Metadata metadata, Batch batch);
+
   Client& client_;
   Executor& executor_;
   std::array<Duration, 4> read_durations_{};
   size_t read_count_ = 0;
   bool supports_batches_ = false;
+  uint64_t copy_memory_size_ = 0;
+  WaitList copy_waiters_{executor_};
   std::atomic<uint64_t> deleted_key_count_ = 0;
 };
 

@@ -23,10 +23,12 @@ ObjectName AuthorizeUnsignedRequest(const Operation& operation, const S3Request&
 
 Task<std::unique_ptr<ObjectReader>> OpenPublicObject(Context& context, const ObjectName& name,
                                                      std::optional<ByteRange> expected_range) {
+  // As in S3, s3:GetObject does not allow this. Otherwise a deleted object would stay public.
+  if (name.version_id) throw S3Error(kAccessDenied, "A version ID needs an access key that reaches the object.");
   std::unique_ptr<ObjectReader> reader =
       co_await ObjectReader::Open(context.storage, context.buckets, name, expected_range);
   const std::string public_key = co_await AuthorizePublicRead(*context.configurations, name);
-  if (public_key != reader->GetNativeKey()) DenyPublicRead(name);
+  if (public_key != reader->GetObjectKey()) DenyPublicRead(name);
   co_return reader;
 }
 

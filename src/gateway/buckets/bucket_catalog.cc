@@ -3,6 +3,7 @@
 #include "base/instrumentation.h"
 #include "gateway/legacy/open_upload_converter.h"
 #include "gateway/runtime/task_group.h"
+#include "gateway/versions/version_keys.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kMaxUnfencedWriteDelay = 5min;
 constexpr std::array kBucketRecordPrefixes = {kBucketPrefix, kBucketCopyPrefix};
 // How long a request waits for a step that it can do without.
 constexpr Duration kOptionalStepTimeout = 500ms;
+// How long a write waits for Versioning::kEnabling to end. No guarantee depends on this.
+constexpr Duration kMaxEnablingWait = 10s;
 
 }  // namespace
 
@@ -58,6 +61,7 @@ Task<> BucketCatalog::Delete(std::string name) {
     // Only an empty bucket loses its copies.
     bool has_objects = co_await HasObjects(*bucket);
     if (!has_objects) {
+      if (bucket->versioning == Versioning::kEnabling) bucket->versioning = Versioning::kOff;
       if (!std::exchange(bucket->record.deleting, true)) bucket->version = co_await records_.WritePrimary(*bucket);
       if (!bucket->version) continue;
       if (KASKADE_PLANTED_BUG("s3_fence_precedes_revocation")) co_await fences_.Raise(name);
@@ -74,6 +78,45 @@ Task<> BucketCatalog::Delete(std::string name) {
     if (!deleted) continue;
     co_return co_await RunOptionalTask(storage_, RemoveDeletedBucket(*bucket), kOptionalStepTimeout);
   }
+}
+
+Task<> BucketCatalog::EnableVersioning(std::string name) {
+  bool has_raised_fence = false;
+  for (int attempt = 0;; ++attempt) {
+    co_await storage_.WaitBeforeAttempt(attempt);
+    std::optional<Bucket> bucket = co_await records_.ReadPrimary(name);
+    if (!bucket || bucket->state == BucketState::kCreating) ThrowNoSuchBucket(name);
+    if (bucket->IsVersioned()) co_return;
+    // Another attempt would stall the bucket's writes again.
+    if (has_raised_fence) {
+      throw S3Error(kSlowDown, "A concurrent request has cancelled the change of versioning. Send the request again.");
+    }
+    bucket->record.deleting = false;
+    if (std::exchange(bucket->versioning, Versioning::kEnabling) == Versioning::kOff) {
+      bucket->version = co_await records_.WritePrimary(*bucket);
+    }
+    if (!bucket->version) continue;
+    co_await records_.RevokeCopies(name);
+    if (!KASKADE_PLANTED_BUG("s3_versioning_without_fence")) co_await fences_.Raise(name);
+    has_raised_fence = true;
+    bucket->versioning = Versioning::kEnabled;
+    const std::optional<Version> version = co_await records_.WritePrimary(*bucket);
+    if (version) co_return co_await RunOptionalTask(storage_, records_.Publish(*bucket), kOptionalStepTimeout);
+  }
+}
+
+Task<Bucket> BucketCatalog::WaitForVersioning(Bucket bucket) {
+  const TimePoint deadline = storage_.GetExecutor().ReadClock().now + kMaxEnablingWait;
+  for (int attempt = 2; bucket.versioning == Versioning::kEnabling; ++attempt) {
+    if (storage_.GetExecutor().ReadClock().now >= deadline) {
+      KASKADE_COVER("s3_write_cancels_versioning");
+      bucket.versioning = Versioning::kOff;
+      co_await records_.WritePrimary(bucket);
+    }
+    co_await storage_.WaitBeforeAttempt(attempt);
+    bucket = co_await GetCurrent(bucket.name);
+  }
+  co_return bucket;
 }
 
 Task<> BucketCatalog::RemoveDeletedBucket(BucketIdentity bucket) {
@@ -94,8 +137,14 @@ Task<bool> BucketCatalog::HasObjects(const BucketIdentity& bucket) {
       if (object && !IsPlaceholder(*object)) co_return true;
       start_after = info.key;
     }
-    if (!page.truncated) co_return false;
+    if (!page.truncated) break;
   }
+  // A null version moves from the object's key, so this listing is the later one. A restored record may lack
+  // the bucket's versioning, so that is not consulted.
+  if (KASKADE_PLANTED_BUG("s3_bucket_deletion_ignores_versions")) co_return false;
+  const ListOptions options{.prefix = bucket.GetKeyPrefix(kVersionPrefix), .limit = 1, .bypasses_index = true};
+  const ListPage page = co_await storage_.List(options);
+  co_return !page.objects.empty();
 }
 
 // A complete index suffices. Otherwise it may have been lost or may lack old buckets, which a native listing has; but
@@ -166,7 +215,7 @@ const Bucket* BucketCatalog::FindCached(const std::string& name) {
   if (found == entries_.end()) return nullptr;
   const Entry& entry = found->second;
   const bool is_recent = storage_.GetExecutor().ReadClock().now < entry.read_time + kMaxCacheAge;
-  return entry.bucket && !entry.bucket->record.deleting && is_recent ? &*entry.bucket : nullptr;
+  return entry.bucket && !entry.bucket->IsFlagged() && is_recent ? &*entry.bucket : nullptr;
 }
 
 Task<Bucket> BucketCatalog::GetCached(std::string name) {
@@ -220,16 +269,19 @@ Task<bool> BucketCatalog::ConfirmObject(const Bucket& bucket, uint64_t hash, boo
 Task<std::optional<WriteResult>> BucketCatalog::WriteBehindFence(Bucket bucket, WriteKind kind, std::string native_key,
                                                                  Batch batch, const WriteFunction& write) {
   const uint64_t hash = GetKeyHash(native_key);
+  const Versioning versioning = bucket.versioning;
   for (int attempt = 0;; ++attempt) {
     co_await storage_.WaitBeforeAttempt(attempt);
-    // A flagged record is never cached, so this request has read it. A delete needs no more, and must not cancel the
-    // deletion that it may be preparing.
-    if (bucket.record.deleting && kind == WriteKind::kDelete) co_return co_await write(std::move(batch));
     std::optional<Bucket> current;
-    if (bucket.record.deleting && !KASKADE_PLANTED_BUG("s3_write_ignores_deletion_flag")) {
+    // A delete must not cancel the deletion that it may be preparing.
+    if (bucket.record.deleting && kind == WriteKind::kPut && !KASKADE_PLANTED_BUG("s3_write_ignores_deletion_flag")) {
       current = co_await Retain(bucket);
       if (!current) co_return std::nullopt;
       bucket = *current;
+    }
+    if (bucket.versioning != versioning || versioning == Versioning::kEnabling) {
+      co_await WaitForVersioning(std::move(bucket));
+      co_return std::nullopt;
     }
     Batch fenced_batch = batch;
     fenced_batch.conditions.insert(fenced_batch.conditions.begin(),

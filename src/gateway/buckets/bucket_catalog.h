@@ -32,6 +32,12 @@ class BucketCatalog {
   // Returns false if the bucket exists.
   Task<bool> Create(std::string name, std::string location);
   Task<> Delete(std::string name);
+  // Takes the steps of a deletion up to the fence, while writes wait. So every write without a version precedes every
+  // write with one (journal/s3-versioning.md).
+  Task<> EnableVersioning(std::string name);
+  // Returns `bucket`, or the current one of its name if that had Versioning::kEnabling. It cancels a change that takes
+  // too long, since its gateway may have failed.
+  Task<Bucket> WaitForVersioning(Bucket bucket);
   // Returns the name of every bucket, and maybe of some that do not exist.
   Task<std::set<std::string>> ListNames();
 
@@ -55,7 +61,8 @@ class BucketCatalog {
   Task<bool> ConfirmObject(const Bucket& bucket, uint64_t hash, bool may_be_legacy);
 
   // Calls `write`, which writes `native_key`, with `batch` and a further condition, and again if only that has failed.
-  // Returns the result, for which the bucket existed, or nothing if it was deleted and the write has no effect.
+  // Returns the result, for which the bucket existed, or nothing if the write has no effect because the bucket was
+  // deleted, or `bucket.versioning` is outdated.
   Task<std::optional<WriteResult>> WriteBehindFence(Bucket bucket, WriteKind kind, std::string native_key, Batch batch,
                                                     const WriteFunction& write);
 
@@ -76,7 +83,7 @@ class BucketCatalog {
   };
 
   Task<> ServeWaiters(std::string name, Entry& entry);
-  // Returns null unless the cache has a recent record that no deletion had flagged.
+  // Returns null unless the cache has a recent record that was not flagged.
   const Bucket* FindCached(const std::string& name);
   Task<bool> MayHaveLostFence(const Bucket& bucket, uint64_t hash);
   // Returns whether `bucket` existed for a write that has passed its fence, and got `version` unless it had no effect.

@@ -1,5 +1,6 @@
 #include "gateway/handlers.h"
 #include "gateway/http/date.h"
+#include "gateway/legacy/conversion_pass.h"
 #include "gateway/responses.h"
 
 namespace kaskade::gateway {
@@ -25,6 +26,21 @@ std::string ParseLocation(std::string_view document) {
     throw S3Error(kInvalidArgument, "LocationConstraint must be a region name of at most 63 characters.");
   }
   return location == kDefaultRegion ? "" : location;
+}
+
+void ValidateVersioningConfiguration(std::string_view document) {
+  bool is_enabled = false;
+  for (const XmlElement& element : ParseXml(document, "VersioningConfiguration")) {
+    const std::string setting = fmt::format("{}={}", element.name, element.text);
+    if (setting == "Status=Suspended" || setting == "MfaDelete=Enabled") {
+      throw S3Error(kNotImplemented, "<{}> with the value {} is not supported.", element.name, element.text);
+    }
+    if (setting != "Status=Enabled" && setting != "MfaDelete=Disabled") {
+      throw S3Error(kMalformedXml, "<{}> is unknown, or cannot have the value '{}'.", element.name, element.text);
+    }
+    is_enabled = is_enabled || element.name == "Status";
+  }
+  if (!is_enabled) throw S3Error(kMalformedXml, "<VersioningConfiguration> needs the element <Status>.");
 }
 
 }  // namespace
@@ -105,8 +121,24 @@ Task<HttpResponse> HandleGetBucketLocation(Context& context) {
 }
 
 Task<HttpResponse> HandleGetBucketVersioning(Context& context) {
-  co_await context.buckets.GetCurrent(context.name.bucket);
-  co_return XmlWriter("VersioningConfiguration").Finish();
+  const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
+  XmlWriter xml("VersioningConfiguration");
+  if (bucket.IsVersioned()) xml.Add("Status", "Enabled");
+  co_return xml.Finish();
+}
+
+Task<HttpResponse> HandlePutBucketVersioning(Context& context) {
+  const std::string document = co_await context.body.ReadDocument(context.storage.GetExecutor());
+  ValidateVersioningConfiguration(document);
+  const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
+  if (bucket.IsVersioned()) co_return HttpResponse();
+  const bool has_legacy_uploads = co_await legacy::HasUnconvertedUploads(context.storage);
+  if (has_legacy_uploads) {
+    throw S3Error(kInvalidBucketState,
+                  "Versioning is available once the multipart uploads of earlier releases are converted.");
+  }
+  co_await context.buckets.EnableVersioning(context.name.bucket);
+  co_return HttpResponse();
 }
 
 }  // namespace kaskade::gateway

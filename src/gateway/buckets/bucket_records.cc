@@ -15,6 +15,12 @@ constexpr Duration kHedgeDelay = 10ms;
 
 bool IsUnfinished(BucketState state) { return state == BucketState::kCreating || state == BucketState::kUnindexed; }
 
+Metadata EncodeBucket(const Bucket& bucket, const char* record_name = kRecordName) {
+  Metadata metadata = EncodeRecord(bucket.record, record_name);
+  if (bucket.versioning != Versioning::kOff) metadata[kVersioningName] = Encode(bucket.versioning);
+  return metadata;
+}
+
 }  // namespace
 
 std::optional<Bucket> BucketRecords::DecodeBucket(std::string name, const ObjectInfo& info) {
@@ -24,6 +30,7 @@ std::optional<Bucket> BucketRecords::DecodeBucket(std::string name, const Object
   Bucket bucket{{std::move(name), record.id}, record};
   if (info.key.starts_with(kBucketPrefix)) bucket.version = info.version;
   bucket.state = FindRecord<BucketState>(info, kExtensionName).value_or(BucketState::kAdopted);
+  bucket.versioning = FindRecord<Versioning>(info, kVersioningName).value_or(Versioning::kOff);
   return bucket;
 }
 
@@ -59,7 +66,7 @@ Task<std::optional<Bucket>> BucketRecords::ReadAnyRecord(std::string name, std::
   }
   const std::optional<Bucket> bucket = result->bucket;
   if (bucket && bucket->state == BucketState::kCreating) co_return bucket;
-  if (bucket && !bucket->record.deleting && result->lacks_copy && !std::exchange(state->publishing, true)) {
+  if (bucket && !bucket->IsFlagged() && result->lacks_copy && !std::exchange(state->publishing, true)) {
     reads.Start(Republish(*bucket, state));
   }
   co_return bucket;
@@ -185,8 +192,7 @@ Task<> BucketRecords::ReadCopyAndLineage(std::string name, size_t copy, std::sha
 }
 
 Task<std::optional<Version>> BucketRecords::WritePrimary(const Bucket& bucket) {
-  Metadata metadata =
-      EncodeRecord(bucket.record, bucket.state == BucketState::kCreating ? kCreatingBucketName : kRecordName);
+  Metadata metadata = EncodeBucket(bucket, bucket.state == BucketState::kCreating ? kCreatingBucketName : kRecordName);
   if (bucket.state != BucketState::kAdopted) metadata[kExtensionName] = Encode(bucket.state);
   const bool is_creation = !bucket.version && IsUnfinished(bucket.state);
   if (!is_creation) metadata = AddReclaimEntry(std::move(metadata));
@@ -247,13 +253,13 @@ Task<> BucketRecords::WriteCopy(BucketIdentity indexed, size_t copy) {
     // A later bucket of this name may not be in the index yet, which a copy would imply.
     const bool is_indexed = bucket && ((bucket->id == indexed.id && bucket->state != BucketState::kCreating) ||
                                        KASKADE_PLANTED_BUG("s3_copy_of_unindexed_bucket"));
-    if (!bucket || !is_indexed || bucket->record.deleting || bucket->state == BucketState::kRestoring) {
+    if (!bucket || !is_indexed || bucket->IsFlagged() || bucket->state == BucketState::kRestoring) {
       if (!has_record) co_await storage_.Delete(key, RequireVersion(version));
       co_return;
     }
     Condition condition = RequireVersion(version);
     if (KASKADE_PLANTED_BUG("s3_unconditional_bucket_copy")) condition = Condition();
-    version = co_await storage_.Put(key, Bytes(), EncodeRecord(bucket->record), condition);
+    version = co_await storage_.Put(key, Bytes(), EncodeBucket(*bucket), condition);
     if (version) co_return;
   }
   ThrowTooManyConflicts();

@@ -12,12 +12,17 @@
 namespace kaskade::gateway {
 
 struct Bucket : BucketIdentity {
+  bool IsVersioned() const { return versioning == Versioning::kEnabled; }
+  // Whether a change is revoking the copies and raising the fence. Such a record is neither copied nor cached.
+  bool IsFlagged() const { return record.deleting || versioning == Versioning::kEnabling; }
+
   BucketRecord record;
-  // Of the primary record. Unset if this was read from a copy, which implies that `record.deleting` is false.
+  // Of the primary record. Unset if this was read from a copy, which implies that it is not flagged.
   std::optional<Version> version;
   BucketState state = BucketState::kAdopted;
   bool is_suspect = false;  // It was read from a copy whose revocation may have been lost.
-  KnownFence known_fence;   // Set by BucketCatalog. It admits writes only unless `record.deleting` is set.
+  KnownFence known_fence;   // Set by BucketCatalog. It admits writes only unless the record is flagged.
+  Versioning versioning = Versioning::kOff;
 };
 
 // The native objects of a bucket (journal/s3-bucket-copies.md). Not thread-safe. Throws S3Error.

@@ -10,7 +10,7 @@ struct ListedBucket {
       const std::optional<Bucket> copy = BucketRecords::DecodeBucket(name, info);
       return copy && copy->id == primary->id;
     };
-    return primary && !primary->record.deleting && primary->state == BucketState::kAdopted &&
+    return primary && !primary->IsFlagged() && primary->state == BucketState::kAdopted &&
            copies.size() == kBucketCopyCount && std::ranges::all_of(copies, is_current);
   }
 
@@ -42,8 +42,12 @@ Task<> RepairBucket(Storage& storage, BucketRecords& records, const ListedBucket
     if (copy && copy->id != bucket->id) co_await storage.Delete(info.key, RequireVersion(info.version));
   }
   co_await records.FinishCreation(*bucket);
-  // The gateway of this deletion may have died. If not, it starts again.
-  if (std::exchange(bucket->record.deleting, false)) co_await records.WritePrimary(*bucket);
+  // The gateway of this change may have died. If not, a deletion starts again, and an enabling fails.
+  if (bucket->IsFlagged()) {
+    bucket->record.deleting = false;
+    if (!bucket->IsVersioned()) bucket->versioning = Versioning::kOff;
+    co_await records.WritePrimary(*bucket);
+  }
   co_await records.Publish(*bucket);
 }
 

@@ -7,13 +7,15 @@
 #include "gateway/buckets/bucket_repair.h"
 #include "gateway/legacy/legacy_layout.h"
 #include "gateway/multipart/garbage_collector.h"
+#include "gateway/versions/version_keys.h"
 
 namespace kaskade::gateway {
 namespace {
 
 // In key order. Each is followed by NAME/BUCKET_ID/.
-constexpr std::array kSweptPrefixes = {kPartDataPrefix,   kObjectPrefix, kDocumentPrefix,  legacy::kResultPrefix,
-                                       kPartRecordPrefix, kResultPrefix, kOpenUploadPrefix};
+constexpr std::array kSweptPrefixes = {kPartDataPrefix,       kObjectPrefix,     kDocumentPrefix,
+                                       legacy::kResultPrefix, kPartRecordPrefix, kMarkerGuardPrefix,
+                                       kResultPrefix,         kOpenUploadPrefix, kVersionPrefix};
 static_assert(std::ranges::is_sorted(kSweptPrefixes));
 
 constexpr uint32_t kPageSize = 64;

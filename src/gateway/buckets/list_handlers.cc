@@ -4,6 +4,7 @@
 #include "gateway/legacy/open_upload_converter.h"
 #include "gateway/request_options.h"
 #include "gateway/responses.h"
+#include "gateway/versions/version_listing.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -20,7 +21,8 @@ class Listing {
     query.max_count = GetPageSize(request, page_size_name);
   }
 
-  Task<> ReadObjects() {
+  // Returns the bucket, as read after the listing.
+  Task<Bucket> ReadObjects() {
     query.is_hidden = IsPlaceholder;
     for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
       const Bucket bucket = co_await context_.buckets.GetCached(context_.name.bucket);
@@ -28,11 +30,11 @@ class Listing {
       page = co_await ListKeys(context_.storage, query);
       // After the loss of a fence, a listed object may be that of a put that is racing with the bucket's deletion.
       if (page.entries.empty()) {
-        const bool exists = co_await context_.buckets.Exists(bucket);
-        if (exists) co_return;
+        const std::optional<Bucket> current = co_await context_.buckets.Find(bucket.name);
+        if (current && current->id == bucket.id) co_return *current;
       } else {
         const std::optional<Bucket> retained = co_await context_.buckets.Retain(bucket);
-        if (retained) co_return;
+        if (retained) co_return *retained;
       }
     }
     ThrowTooManyConflicts();
@@ -122,20 +124,38 @@ Task<HttpResponse> HandleListObjectVersions(Context& context) {
   Listing listing(context, "ListVersionsResult", "max-keys");
   listing.query.marker = context.request.FindParameter("key-marker").value_or("");
   const std::string_view version_marker = context.request.FindParameter("version-id-marker").value_or("");
-  if (!version_marker.empty()) ValidateVersionId(version_marker);
-  co_await listing.ReadObjects();
+  const Version id_marker = version_marker.empty() ? kNullVersionId : ParseVersionId(version_marker).value();
+  const Bucket bucket = co_await listing.ReadObjects();
+  KeyPage objects = std::exchange(listing.page, KeyPage());
+  VersionPage page;
+  if (bucket.IsVersioned()) {
+    page = co_await ListVersions(context.storage, bucket, listing.query, id_marker, std::move(objects));
+  } else {
+    page = MakeNullVersionPage(std::move(objects));
+  }
+  XmlWriter& xml = listing.xml;
   listing.AddKey("Prefix", listing.query.prefix);
   listing.AddKey("KeyMarker", listing.query.marker);
-  listing.xml.Add("VersionIdMarker", version_marker).Add("Name", context.name.bucket);
-  listing.xml.AddNumber("MaxKeys", listing.query.max_count);
-  if (listing.page.truncated) {
-    listing.AddKey("NextKeyMarker", listing.page.entries.back().key);
-    listing.xml.Add("NextVersionIdMarker", "null");
+  xml.Add("VersionIdMarker", version_marker).Add("Name", context.name.bucket);
+  xml.AddNumber("MaxKeys", listing.query.max_count);
+  listing.page.truncated = page.end.has_value();
+  if (page.end) {
+    listing.AddKey("NextKeyMarker", page.end->key);
+    xml.Add("NextVersionIdMarker", FormatVersionId(page.end->version_id));
   }
-  for (const KeyEntry& entry : listing.page.entries) {
-    if (!entry.info) continue;
-    listing.OpenObject("Version", entry.key, *entry.info, true);
-    listing.xml.Add("VersionId", "null").AddBoolean("IsLatest", true).Close();
+  for (const VersionEntry& entry : page.entries) {
+    if (!entry.info) {
+      listing.page.entries.push_back({entry.key});
+      continue;
+    }
+    if (IsDeleteMarker(*entry.info)) {
+      xml.Open("DeleteMarker");
+      listing.AddKey("Key", entry.key);
+      AddOwner(xml.Add("LastModified", FormatIsoDate(entry.info->modified_unix_us)));
+    } else {
+      listing.OpenObject("Version", entry.key, *entry.info, true);
+    }
+    xml.Add("VersionId", FormatVersionId(entry.version_id)).AddBoolean("IsLatest", entry.is_latest).Close();
   }
   co_return listing.Finish();
 }

@@ -25,6 +25,15 @@ std::vector<std::span<const ObjectInfo>> GroupByUpload(std::span<const ObjectInf
 
 }  // namespace
 
+Task<bool> HasUnconvertedUploads(Storage& storage) {
+  const std::optional<ObjectInfo> info = co_await storage.Head(std::string(kConversionKey));
+  if (info && FindRecord<ConversionRecord>(*info, kRecordName).value_or(ConversionRecord()).is_finished)
+    co_return false;
+  const ListOptions options{.prefix = std::string(kUploadPrefix), .limit = 1, .bypasses_index = true};
+  const ListPage page = co_await storage.List(options);
+  co_return !page.objects.empty();
+}
+
 Task<> ConversionPass::RunIfDue() {
   for (bool continues = !is_finished_; continues;) {
     const std::optional<ObjectInfo> info = co_await storage_.Head(std::string(kConversionKey));

@@ -16,6 +16,9 @@ struct ConversionRecord {
   bool is_finished = false;
 };
 
+// Returns false if the conversion is finished, or if no earlier release has left a part. Throws S3Error.
+Task<bool> HasUnconvertedUploads(Storage& storage);
+
 // Converts all multipart uploads of earlier releases. Every gateway has one, and each claims the next page of keys by
 // compare-and-swap. The conversion is finished once a whole pass has found only the bytes of parts. Not thread-safe.
 class ConversionPass {

@@ -6,6 +6,7 @@
 
 #include "base/instrumentation.h"
 #include "gateway/legacy/open_upload_converter.h"
+#include "gateway/versions/version_keys.h"
 
 namespace kaskade::gateway::legacy {
 namespace {
@@ -136,6 +137,12 @@ Task<> ConvertUpload(Storage& storage, std::string upload_id, std::span<const Ob
   if (open_record && !KASKADE_PLANTED_BUG("s3_conversion_releases_open_upload")) co_return;
 
   upload.target = co_await ReadTarget(storage, upload.object_key, upload_id);
+  if (!upload.target || IsPointer(upload.target->info)) {
+    // A conversion that an operator repeats finds the objects that have become null versions since the first.
+    const std::optional<ObjectInfo> moved =
+        co_await storage.Head(VersionKeys(bucket, key).GetVersionKey(kNullVersionId));
+    if (RefersToUpload(moved, upload_id)) co_return;
+  }
   if (upload.target && RefersToUpload(upload.target->info, upload_id)) {
     const bool is_adopted = co_await AdoptObject(storage, upload, *upload.target);
     if (!is_adopted) co_return;

@@ -5,67 +5,95 @@
 #include "gateway/buckets/bucket_documents.h"
 #include "gateway/lifecycle/lifecycle_configuration.h"
 #include "gateway/multipart/garbage_collector.h"
+#include "gateway/objects/object_writer.h"
 #include "gateway/runtime/task_group.h"
 #include "gateway/runtime/wait_list.h"
+#include "gateway/versions/version_store.h"
 
 namespace kaskade::gateway {
 namespace {
 
 constexpr Duration kReadTimeout = 5s;
 constexpr int kSecondsPerDay = 86'400;
+constexpr size_t kVersionActionCost = 2;  // A listing of one group, and a delete.
 
 // One revision of one bucket's configuration, and its actions.
 class BucketLifecycle {
  public:
-  BucketLifecycle(Storage& storage, BucketIdentity bucket, LifecycleConfiguration configuration, Duration day_length)
+  BucketLifecycle(Storage& storage, BucketCatalog& buckets, Bucket bucket, LifecycleConfiguration configuration,
+                  Duration day_length)
       : storage_(storage),
+        buckets_(buckets),
         bucket_(std::move(bucket)),
         configuration_(std::move(configuration)),
         day_length_(day_length) {}
 
   // Adds one rule for each kind of action and age.
   static void AddRules(const std::shared_ptr<BucketLifecycle>& lifecycle, std::vector<DelayedRule>& rules) {
-    std::map<uint32_t, std::vector<std::string>> object_prefixes;
-    std::map<uint32_t, std::vector<std::string>> upload_prefixes;
-    const BucketIdentity& bucket = lifecycle->bucket_;
-    for (const LifecycleRule& rule : lifecycle->configuration_.rules) {
-      if (!rule.is_enabled) continue;
-      const std::string prefix = rule.prefix.value_or("");
-      if (rule.expiration_days) object_prefixes[*rule.expiration_days].push_back(bucket.GetObjectKey(prefix));
-      if (rule.upload_days) {
-        upload_prefixes[*rule.upload_days].push_back(bucket.GetKeyPrefix(kOpenUploadPrefix) +
-                                                     EncodeSortableKey(prefix));
+    const Bucket& bucket = lifecycle->bucket_;
+    const auto add_rules = [&](std::string_view native_prefix, auto find_days, Action action, size_t cost) {
+      std::map<uint32_t, std::vector<std::string>> prefixes_by_days;
+      for (const LifecycleRule& rule : lifecycle->configuration_.rules) {
+        const std::optional<uint32_t> days = std::invoke(find_days, rule);
+        if (!rule.is_enabled || !days) continue;
+        const std::string prefix = rule.prefix.value_or("");
+        prefixes_by_days[*days].push_back(bucket.GetKeyPrefix(native_prefix) +
+                                          (native_prefix == kObjectPrefix ? prefix : EncodeSortableKey(prefix)));
       }
-    }
-    const std::string& revision = lifecycle->configuration_.revision;
-    for (auto& [days, prefixes] : object_prefixes) {
-      rules.push_back({revision, days * lifecycle->day_length_, std::move(prefixes),
-                       [lifecycle, days](ObjectInfo info) { return lifecycle->ExpireObject(days, std::move(info)); }});
-    }
-    for (auto& [days, prefixes] : upload_prefixes) {
-      rules.push_back({revision, days * lifecycle->day_length_, std::move(prefixes),
-                       [lifecycle](ObjectInfo info) { return lifecycle->AbortUpload(std::move(info)); },
-                       kUploadActionCost});
-    }
+      for (auto& [days, prefixes] : prefixes_by_days) {
+        const auto run_action = [lifecycle, action, days](ObjectInfo info) {
+          return std::invoke(action, *lifecycle, days, std::move(info));
+        };
+        rules.push_back(
+            {lifecycle->configuration_.revision, days * lifecycle->day_length_, std::move(prefixes), run_action, cost});
+      }
+    };
+    add_rules(kObjectPrefix, &LifecycleRule::expiration_days, &BucketLifecycle::ExpireCurrentVersion, 1);
+    add_rules(kOpenUploadPrefix, &LifecycleRule::upload_days, &BucketLifecycle::AbortUpload, kUploadActionCost);
+    if (!bucket.IsVersioned()) return;
+    add_rules(kVersionPrefix, &LifecycleRule::noncurrent_days, &BucketLifecycle::ExpireOlderVersions,
+              kVersionActionCost);
+    add_rules(kMarkerGuardPrefix, &LifecycleRule::FindMarkerDays, &BucketLifecycle::ExpireMarker, kVersionActionCost);
   }
 
  private:
-  // The one place that deletes an expired object. A versioned bucket needs a delete marker here instead.
-  Task<> ExpireObject(uint32_t days, ObjectInfo object) {
-    const std::optional<ObjectRecord> record = FindRecord<ObjectRecord>(object, kRecordName);
-    const std::string key = ParseObjectKey(object.key).second;
-    const auto is_due = [&](const LifecycleRule& rule) {
-      return rule.is_enabled && rule.expiration_days == days &&
-             rule.Matches(key, record ? std::optional(record->content.size) : std::nullopt);
-    };
-    if ((record && record->placeholder) || std::ranges::none_of(configuration_.rules, is_due)) co_return;
-    if (const bool is_current = co_await IsCurrent(); !is_current) co_return;
-    const Condition condition =
-        KASKADE_PLANTED_BUG("s3_expiry_ignores_version") ? Condition() : RequireVersion(object.version);
-    co_await storage_.Delete(object.key, condition);
+  using Action = Task<> (BucketLifecycle::*)(uint32_t days, ObjectInfo);
+
+  // Returns whether a rule whose `action_days` are `days` selects `record`, a version of `key`.
+  bool IsDue(std::optional<uint32_t> LifecycleRule::* action_days, uint32_t days, std::string_view key,
+             const ObjectInfo& record) const {
+    const std::optional<ObjectRecord> object = FindRecord<ObjectRecord>(record, kRecordName);
+    return std::ranges::any_of(configuration_.rules, [&](const LifecycleRule& rule) {
+      return rule.is_enabled && rule.*action_days == days &&
+             rule.Matches(key, object ? std::optional(object->content.size) : std::nullopt);
+    });
   }
 
-  Task<> AbortUpload(ObjectInfo open_upload) {
+  Task<> ExpireCurrentVersion(uint32_t days, ObjectInfo object) {
+    const std::string key = ParseObjectKey(object.key).second;
+    if (IsPlaceholder(object) || !IsDue(&LifecycleRule::expiration_days, days, key, object)) co_return;
+    if (const bool is_current = co_await IsCurrent(); is_current)
+      co_await ExpireObject(storage_, buckets_, std::move(object));
+  }
+
+  // Every version that is older than `successor` has been noncurrent since that was written.
+  Task<> ExpireOlderVersions(uint32_t days, ObjectInfo successor) {
+    const std::string key = VersionKeys::ParseName(successor.key).second;
+    const VersionKeys keys(bucket_, key);
+    const std::function<bool(const ObjectInfo&)> is_due = [&](const ObjectInfo& version) {
+      return IsDue(&LifecycleRule::noncurrent_days, days, key, version);
+    };
+    if (const bool is_current = co_await IsCurrent(); is_current)
+      co_await DeleteOlderVersions(storage_, keys, std::move(successor), is_due);
+  }
+
+  Task<> ExpireMarker(uint32_t /*days*/, ObjectInfo guard) {
+    const VersionKeys keys(bucket_, VersionKeys::ParseName(guard.key).second);
+    if (const bool is_current = co_await IsCurrent(); is_current)
+      co_await DeleteExpiredMarker(storage_, keys, guard.version);
+  }
+
+  Task<> AbortUpload(uint32_t /*days*/, ObjectInfo open_upload) {
     if (const bool is_current = co_await IsCurrent(); is_current)
       co_await ExpireUpload(storage_, std::move(open_upload));
   }
@@ -92,7 +120,8 @@ class BucketLifecycle {
   }
 
   Storage& storage_;
-  const BucketIdentity bucket_;
+  BucketCatalog& buckets_;
+  const Bucket bucket_;
   const LifecycleConfiguration configuration_;
   const Duration day_length_;
   std::optional<bool> is_current_;          // As of the latest read; nothing if that failed.
@@ -109,7 +138,7 @@ Task<std::shared_ptr<BucketLifecycle>> ReadLifecycle(Storage& storage, BucketCat
   BucketDocument document(storage, *bucket, kLifecycleDocument);
   const std::string text = co_await document.Read();
   if (text.empty()) co_return nullptr;
-  co_return std::make_shared<BucketLifecycle>(storage, *bucket, LifecycleConfiguration::ParseDocument(text),
+  co_return std::make_shared<BucketLifecycle>(storage, buckets, *bucket, LifecycleConfiguration::ParseDocument(text),
                                               day_length);
 }
 

@@ -19,9 +19,8 @@ constexpr int64_t kMaxDayCount = 36'500;
 // Each age needs a cursor in every group.
 constexpr size_t kMaxAgeCount = 32;
 
-constexpr std::array<std::string_view, 6> kUnsupportedElements = {
-    "Date",      "ExpiredObjectDeleteMarker", "NoncurrentVersionExpiration", "NoncurrentVersionTransition", "Tag",
-    "Transition"};
+constexpr std::array<std::string_view, 5> kUnsupportedElements = {"Date", "NewerNoncurrentVersions",
+                                                                  "NoncurrentVersionTransition", "Tag", "Transition"};
 
 // Throws unless `parent` contains only elements with `known_names`, each at most once.
 void CheckChildren(const XmlNode& parent, std::initializer_list<std::string_view> known_names) {
@@ -32,8 +31,8 @@ void CheckChildren(const XmlNode& parent, std::initializer_list<std::string_view
   for (const XmlNode& child : parent.children) {
     if (std::ranges::count(kUnsupportedElements, child.name) != 0) {
       throw S3Error(kNotImplemented,
-                    "Lifecycle rules with <{}> are not supported. Expiration by Days, AbortIncompleteMultipartUpload, "
-                    "and filters by prefix and size are.",
+                    "Lifecycle rules with <{}> are not supported. Expiration by Days, NoncurrentDays, "
+                    "ExpiredObjectDeleteMarker, AbortIncompleteMultipartUpload, and filters by prefix and size are.",
                     child.name);
     }
     if (std::ranges::count(known_names, child.name) == 0 || !seen_names.insert(child.name).second) {
@@ -74,9 +73,26 @@ std::optional<uint32_t> FindDays(const XmlNode& rule, std::string_view action_na
   return *day_count;
 }
 
+void ParseExpiration(const XmlNode& node, LifecycleRule& rule) {
+  const XmlNode* action = FindChild(node, "Expiration");
+  const std::optional<std::string> flag =
+      action != nullptr ? FindText(*action, "ExpiredObjectDeleteMarker") : std::nullopt;
+  if (!flag) {
+    rule.expiration_days = FindDays(node, "Expiration", "Days");
+    return;
+  }
+  CheckChildren(*action, {"ExpiredObjectDeleteMarker"});
+  if (flag != "true" && flag != "false") {
+    throw S3Error(kMalformedXml, "<ExpiredObjectDeleteMarker> must be true or false, not '{}'.", *flag);
+  }
+  rule.expires_markers = flag == "true";
+}
+
 void ParseFilter(const XmlNode& filter, LifecycleRule& rule) {
   CheckChildren(filter, {"And", "Prefix", "ObjectSizeGreaterThan", "ObjectSizeLessThan"});
-  if (filter.children.size() > 1) throw S3Error(kMalformedXml, "Several conditions in <Filter> need an <And>.");
+  const size_t empty_prefix_count = FindText(filter, "Prefix") == "" ? 1 : 0;  // That is no condition.
+  if (filter.children.size() - empty_prefix_count > 1)
+    throw S3Error(kMalformedXml, "Several conditions in <Filter> need an <And>.");
   const XmlNode* conjunction = FindChild(filter, "And");
   const XmlNode& conditions = conjunction != nullptr ? *conjunction : filter;
   CheckChildren(conditions, {"Prefix", "ObjectSizeGreaterThan", "ObjectSizeLessThan"});
@@ -102,7 +118,8 @@ void CheckDates(const XmlNode& rule) {
 LifecycleRule ParseRule(const XmlNode& node) {
   if (node.name != "Rule") throw S3Error(kMalformedXml, "<{}> has the unknown element <{}>.", kRootName, node.name);
   CheckDates(node);
-  CheckChildren(node, {"ID", "Status", "Prefix", "Filter", "Expiration", "AbortIncompleteMultipartUpload"});
+  CheckChildren(node, {"ID", "Status", "Prefix", "Filter", "Expiration", "NoncurrentVersionExpiration",
+                       "AbortIncompleteMultipartUpload"});
   const std::string status = FindText(node, "Status").value_or("");
   if (status != "Enabled" && status != "Disabled") {
     throw S3Error(kMalformedXml, "<Status> must be Enabled or Disabled, not '{}'.", status);
@@ -110,8 +127,9 @@ LifecycleRule ParseRule(const XmlNode& node) {
   LifecycleRule rule{.id = FindText(node, "ID").value_or(""),
                      .is_enabled = status == "Enabled",
                      .prefix = FindText(node, "Prefix"),
-                     .expiration_days = FindDays(node, "Expiration", "Days"),
-                     .upload_days = FindDays(node, "AbortIncompleteMultipartUpload", "DaysAfterInitiation")};
+                     .upload_days = FindDays(node, "AbortIncompleteMultipartUpload", "DaysAfterInitiation"),
+                     .noncurrent_days = FindDays(node, "NoncurrentVersionExpiration", "NoncurrentDays")};
+  ParseExpiration(node, rule);
   // A rule with neither would expire the whole bucket by an oversight.
   const XmlNode* filter = FindChild(node, "Filter");
   if (rule.prefix.has_value() == (filter != nullptr)) {
@@ -122,10 +140,11 @@ LifecycleRule ParseRule(const XmlNode& node) {
   if (rule.prefix && rule.prefix->size() > kMaxS3KeySize) {
     throw S3Error(kInvalidArgument, "A rule's <Prefix> exceeds {} bytes.", kMaxS3KeySize);
   }
-  if (!rule.expiration_days && !rule.upload_days)
+  if (!rule.expiration_days && !rule.upload_days && !rule.noncurrent_days && !rule.expires_markers)
     throw S3Error(kInvalidRequest, "The rule '{}' has no action.", rule.id);
-  if (rule.upload_days && (rule.size_greater_than || rule.size_less_than)) {
-    throw S3Error(kInvalidRequest, "AbortIncompleteMultipartUpload cannot be filtered by size.");
+  if ((rule.upload_days || rule.expires_markers) && (rule.size_greater_than || rule.size_less_than)) {
+    throw S3Error(kInvalidRequest,
+                  "AbortIncompleteMultipartUpload and ExpiredObjectDeleteMarker cannot be filtered by size.");
   }
   return rule;
 }
@@ -149,6 +168,11 @@ bool LifecycleRule::Matches(std::string_view key, std::optional<uint64_t> size) 
          (!size_less_than || (size && *size < *size_less_than));
 }
 
+std::optional<uint32_t> LifecycleRule::FindMarkerDays() const {
+  if (size_greater_than || size_less_than) return std::nullopt;
+  return expires_markers.value_or(false) ? 1 : expiration_days;
+}
+
 LifecycleConfiguration LifecycleConfiguration::Parse(std::string_view xml, std::string revision) {
   const XmlNode root = ParseXmlTree(xml, kRootName);
   if (root.children.empty() || root.children.size() > kMaxRuleCount) {
@@ -161,7 +185,8 @@ LifecycleConfiguration LifecycleConfiguration::Parse(std::string_view xml, std::
     LifecycleRule& rule = configuration.rules.emplace_back(ParseRule(node));
     if (rule.id.empty()) rule.id = fmt::format("{}-{}", configuration.revision, configuration.rules.size());
     if (!ids.insert(rule.id).second) throw S3Error(kInvalidArgument, "Several rules have the ID '{}'.", rule.id);
-    for (const std::optional<uint32_t> day_count : {rule.expiration_days, rule.upload_days}) {
+    for (const std::optional<uint32_t> day_count :
+         {rule.expiration_days, rule.upload_days, rule.noncurrent_days, rule.FindMarkerDays()}) {
       if (day_count) ages.insert(*day_count);
     }
   }
@@ -187,6 +212,10 @@ HttpResponse LifecycleConfiguration::Format() const {
     FormatFilter(rule, xml);
     xml.Add("Status", rule.is_enabled ? "Enabled" : "Disabled");
     if (rule.expiration_days) xml.Open("Expiration").AddNumber("Days", *rule.expiration_days).Close();
+    if (rule.expires_markers)
+      xml.Open("Expiration").AddBoolean("ExpiredObjectDeleteMarker", *rule.expires_markers).Close();
+    if (rule.noncurrent_days)
+      xml.Open("NoncurrentVersionExpiration").AddNumber("NoncurrentDays", *rule.noncurrent_days).Close();
     if (rule.upload_days) {
       xml.Open("AbortIncompleteMultipartUpload").AddNumber("DaysAfterInitiation", *rule.upload_days).Close();
     }

@@ -13,6 +13,8 @@ namespace kaskade::gateway {
 struct LifecycleRule {
   // `size` is unknown for an object whose metadata a salvage has lost.
   bool Matches(std::string_view key, std::optional<uint64_t> size) const;
+  // Returns the days after which it deletes a delete marker that is its key's only version, if it does.
+  std::optional<uint32_t> FindMarkerDays() const;
 
   std::string id;
   bool is_enabled = false;
@@ -22,6 +24,8 @@ struct LifecycleRule {
   std::optional<uint64_t> size_less_than;
   std::optional<uint32_t> expiration_days;
   std::optional<uint32_t> upload_days;  // Of AbortIncompleteMultipartUpload.
+  std::optional<uint32_t> noncurrent_days;
+  std::optional<bool> expires_markers;  // ExpiredObjectDeleteMarker.
 };
 
 // A bucket's lifecycle rules (docs/s3.md).

@@ -46,7 +46,13 @@ TEST(LifecycleConfigurationTest, RefusesEveryRuleThatItWouldNotEnforceAsWritten)
            {"<Filter><Tag><Key>k</Key><Value>v</Value></Tag></Filter>" + expiration, "NotImplemented"},
            {"<Filter><And><Prefix/><Tag><Key>k</Key></Tag></And></Filter>" + expiration, "NotImplemented"},
            {"<Filter/><Transition><Days>1</Days></Transition>" + expiration, "NotImplemented"},
-           {"<Filter/><NoncurrentVersionExpiration/>" + expiration, "NotImplemented"},
+           {"<Filter/><NoncurrentVersionExpiration/>" + expiration, "MalformedXML"},
+           {"<Filter/><NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays>"
+            "<NewerNoncurrentVersions>2</NewerNoncurrentVersions></NoncurrentVersionExpiration>",
+            "NotImplemented"},
+           {"<Filter/><Expiration><Days>1</Days><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></"
+            "Expiration>",
+            "MalformedXML"},
            {"<Filter/><Expiration><Date>2030-01-01T00:00:00Z</Date></Expiration>", "NotImplemented"},
            {expiration, "MalformedXML"},
            {"<Filter>logs/</Filter>" + expiration, "MalformedXML"},

@@ -88,14 +88,15 @@ Task<> MultipartStore::CheckStillOpen(const OpenUpload& upload) {
   if (!is_open) co_await RefuseEndedUpload(upload);
 }
 
-Task<std::optional<ObjectRecord>> MultipartStore::FindResult(const UploadTarget& target) {
-  if (target.legacy_result) co_return target.legacy_result;
+Task<std::optional<CompletedObject>> MultipartStore::FindResult(const UploadTarget& target) {
+  if (target.legacy_result) co_return CompletedObject{*target.legacy_result};
   const std::optional<ObjectInfo> info = co_await storage_.Head(target.keys.GetResultKey());
   if (!info) co_return std::nullopt;
   const bool exists =
       co_await buckets_.ConfirmObject(target.bucket, target.keys.hash, legacy::IsUploadId(target.keys.id));
   if (!exists) ThrowNoSuchBucket(target.keys.bucket.name);
-  co_return DecodeRecord<ObjectRecord>(*info);
+  CompletedObject object{DecodeRecord<ObjectRecord>(*info), FindVersionId(*info)};
+  co_return object;
 }
 
 Task<> MultipartStore::RefuseEndedUpload(const UploadTarget& target) {
@@ -206,8 +207,8 @@ Task<Manifest> MultipartStore::ReadManifest(const OpenUpload& upload, const Comp
   co_return manifest;
 }
 
-Task<std::optional<ObjectRecord>> MultipartStore::AttemptCompletion(const OpenUpload& upload,
-                                                                    const CompletionRequest& request) {
+Task<std::optional<CompletedObject>> MultipartStore::AttemptCompletion(const OpenUpload& upload,
+                                                                       const CompletionRequest& request) {
   const UploadKeys& keys = upload.keys;
   Manifest manifest;
   ObjectRecord object;
@@ -230,34 +231,42 @@ Task<std::optional<ObjectRecord>> MultipartStore::AttemptCompletion(const OpenUp
     batch.conditions.push_back(RequireKeyVersion(upload.GetOpenKey(), upload.version));
   }
   batch.side_records = {{upload.GetOpenKey(), /*is_delete=*/true}, MakeResultRecord(keys, object)};
+  if (upload.bucket.IsVersioned()) batch.side_records.back().metadata.try_emplace(kVersionIdName);
   if (!KASKADE_PLANTED_BUG("s3_unused_parts_stay")) batch.side_records.push_back(MakeUnusedPartsRecord(keys, manifest));
-  const std::string native_key = keys.bucket.GetObjectKey(upload.object_key);
+  const VersionKeys object_keys(keys.bucket, upload.object_key);
+  const Metadata metadata = EncodeMultipartObjectRecord(keys, object);
+  const bool is_versioned = upload.bucket.IsVersioned();
+  if (is_versioned) batch = object_keys.AddNewVersion(std::move(batch), metadata);
   const BucketCatalog::WriteFunction write = [&](Batch fenced_batch) {
-    return storage_.PutBatch(native_key, Bytes::FromString(Encode(manifest)), EncodeMultipartObjectRecord(keys, object),
-                             std::move(fenced_batch));
+    return storage_.PutBatch(is_versioned ? object_keys.GetNewVersionKey() : object_keys.GetObjectKey(),
+                             Bytes::FromString(Encode(manifest)), metadata, std::move(fenced_batch));
   };
   const std::optional<WriteResult> result = co_await buckets_.WriteBehindFence(
-      upload.bucket, BucketCatalog::WriteKind::kPut, native_key, std::move(batch), write);
-  if (!result) ThrowNoSuchBucket(keys.bucket.name);
-  if (!result->version) co_return std::nullopt;
-  co_return object;
+      upload.bucket, BucketCatalog::WriteKind::kPut, object_keys.GetObjectKey(), std::move(batch), write);
+  if (!result || !result->version) co_return std::nullopt;
+  CompletedObject completed{std::move(object), is_versioned ? result->version : std::nullopt};
+  co_return completed;
 }
 
-Task<ObjectRecord> MultipartStore::Complete(const ObjectName& name, std::string upload_id,
-                                            const CompletionRequest& request) {
-  const UploadTarget target = co_await FindTarget(name, std::move(upload_id));
+Task<CompletedObject> MultipartStore::Complete(const ObjectName& name, std::string upload_id,
+                                               const CompletionRequest& request) {
+  UploadTarget target = co_await FindTarget(name, std::move(upload_id));
   for (int attempt = 0;; ++attempt) {
     co_await storage_.WaitBeforeAttempt(attempt);
+    if (attempt != 0) target.bucket = co_await buckets_.GetCurrentForObject(name);
+    if (target.bucket.id != target.keys.bucket.id) ThrowNoSuchBucket(name.bucket);
     const std::optional<OpenUpload> upload = co_await FindOpen(target);
     if (!upload) break;
-    std::optional<ObjectRecord> object = co_await AttemptCompletion(*upload, request);
+    std::optional<CompletedObject> object = co_await AttemptCompletion(*upload, request);
     if (object) co_return std::move(*object);
   }
-  std::optional<ObjectRecord> result = co_await FindResult(target);
+  std::optional<CompletedObject> result = co_await FindResult(target);
   if (!result || !request.MatchesObject(*result)) ThrowNoSuchUpload();
   request.VerifyObject(*result);
   // Rule O: a completion that was never acknowledged may have lost its manifest. This read then fails.
-  co_await ReadTarget(storage_, target.bucket.GetObjectKey(name.key), target.keys.id);
+  const VersionKeys keys(target.bucket, name.key);
+  const std::string manifest_key = result->version_id ? keys.GetVersionKey(*result->version_id) : keys.GetObjectKey();
+  co_await ReadTarget(storage_, manifest_key, target.keys.id);
   co_return std::move(*result);
 }
 

@@ -28,6 +28,10 @@ struct OpenUpload : UploadTarget {
   Version version;  // It changes whenever a part is replaced.
 };
 
+struct CompletedObject : ObjectRecord {
+  std::optional<Version> version_id;  // Set in a versioned bucket.
+};
+
 // The requests of a multipart upload (journal/s3-batch-uploads.md). Each takes effect in one batch in the group of the
 // upload's object. Not thread-safe. Throws S3Error. It runs tasks in the background, so it must outlive the client.
 class MultipartStore {
@@ -47,7 +51,7 @@ class MultipartStore {
   // Returns the records of at most `limit` parts after the number `marker`.
   Task<ListPage> ListParts(const OpenUpload& upload, uint64_t marker, uint32_t limit);
   // Repeating a successful completion succeeds, and writes nothing.
-  Task<ObjectRecord> Complete(const ObjectName& name, std::string upload_id, const CompletionRequest& request);
+  Task<CompletedObject> Complete(const ObjectName& name, std::string upload_id, const CompletionRequest& request);
   Task<> Abort(const ObjectName& name, std::string upload_id);
 
  private:
@@ -62,7 +66,7 @@ class MultipartStore {
   // Throws NoSuchUpload unless IsStillOpen.
   Task<> CheckStillOpen(const OpenUpload& upload);
   // Returns the object that completed the upload, if any. Requires: the upload has been seen not to be open.
-  Task<std::optional<ObjectRecord>> FindResult(const UploadTarget& target);
+  Task<std::optional<CompletedObject>> FindResult(const UploadTarget& target);
   // Throws NoSuchUpload or NoSuchBucket, with the same requirement.
   Task<> RefuseEndedUpload(const UploadTarget& target);
 
@@ -72,8 +76,8 @@ class MultipartStore {
   // ended; then the attempt has never been a part.
   Task<std::optional<Version>> CommitPart(const OpenUpload& upload, const PartRecord& part);
   Task<Manifest> ReadManifest(const OpenUpload& upload, const CompletionRequest& request);
-  // Returns nothing if a condition has failed, which includes a replacement of a part.
-  Task<std::optional<ObjectRecord>> AttemptCompletion(const OpenUpload& upload, const CompletionRequest& request);
+  // Returns nothing if a condition has failed, which includes a replacement of a part, or if the bucket has changed.
+  Task<std::optional<CompletedObject>> AttemptCompletion(const OpenUpload& upload, const CompletionRequest& request);
 
   Storage& storage_;
   BucketCatalog& buckets_;

@@ -114,14 +114,17 @@ Task<HttpResponse> HandleUploadPartCopy(Context& context) {
   const WrittenContent written =
       co_await context.uploads.WritePart(context.name, GetUploadId(context.request), number, open_source);
   const std::optional<uint64_t> modified_unix_us = co_await FindModificationTime(context.storage, written);
-  co_return StartCopyResult("CopyPartResult", written.content, modified_unix_us).Finish();
+  HttpResponse response = StartCopyResult("CopyPartResult", written.content, modified_unix_us).Finish();
+  AddVersionIdHeader(response, copy_source.reader->GetVersionId(), kSourceVersionIdHeader);
+  co_return response;
 }
 
 Task<HttpResponse> HandleCompleteMultipartUpload(Context& context) {
   context.body.IgnoreChecksum();  // Here the header describes the object.
   const std::string document = co_await context.body.ReadDocument(context.storage.GetExecutor());
   const CompletionRequest completion = ParseCompletion(context.request, document);
-  const ObjectRecord object = co_await context.uploads.Complete(context.name, GetUploadId(context.request), completion);
+  const CompletedObject object =
+      co_await context.uploads.Complete(context.name, GetUploadId(context.request), completion);
   XmlWriter xml("CompleteMultipartUploadResult");
   xml.Add("Location", context.request.GetUrl());
   xml.Add("Bucket", context.name.bucket).Add("Key", context.name.key);
@@ -129,7 +132,9 @@ Task<HttpResponse> HandleCompleteMultipartUpload(Context& context) {
   const Checksum& checksum = object.content.checksum;
   AddChecksumElement(xml, checksum, object.part_count);
   AddChecksumTypeElement(xml, checksum);
-  co_return xml.Finish();
+  HttpResponse response = xml.Finish();
+  AddVersionIdHeader(response, object.version_id);
+  co_return response;
 }
 
 Task<HttpResponse> HandleAbortMultipartUpload(Context& context) {

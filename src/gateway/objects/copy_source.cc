@@ -22,7 +22,11 @@ Task<CopySource> OpenCopySource(Context& context) {
   const ByteRange requested = GetCopyRange(context.request);
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     CopySource source;
-    source.reader = co_await OpenAuthorizedObject(context, name, requested);
+    try {
+      source.reader = co_await OpenAuthorizedObject(context, name, requested);
+    } catch (const DeleteMarkerError& error) {  // Its headers would describe the target.
+      throw S3Error(name.version_id ? kInvalidRequest : kNoSuchKey, "Cannot copy the source: {}", error.what());
+    }
     const StoredObject& object = source.reader->GetObject();
     if (!CheckReadConditions(context.request, "x-amz-copy-source-", object)) ThrowPreconditionFailed();
     const uint64_t size = object.record.content.size;

@@ -6,6 +6,8 @@
 
 namespace kaskade::gateway {
 
+inline constexpr std::string_view kSourceVersionIdHeader = "x-amz-copy-source-version-id";
+
 struct CopySource {
   std::unique_ptr<ObjectReader> reader;
   uint64_t size = 0;

@@ -3,6 +3,7 @@
 #include "base/instrumentation.h"
 #include "gateway/legacy/open_upload_converter.h"
 #include "gateway/runtime/request_scope.h"
+#include "gateway/versions/version_store.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -17,6 +18,16 @@ constexpr size_t kMemorySizePerPart = 256;
 // The conversion of a multipart object gives it a tag.
 bool MayBeLegacy(const StoredObject& object) {
   return !object.has_tag || (object.record.part_count != 0 && legacy::IsUploadId(object.record.upload_id));
+}
+
+// Throws the error for a read of `name` that has found nothing in `bucket`.
+Task<> RefuseAbsentObject(Storage& storage, const Bucket& bucket, const ObjectName& name) {
+  if (!bucket.IsVersioned()) ThrowNoSuchKey();
+  if (name.version_id) throw S3Error(kNoSuchVersion, "The specified version does not exist.");
+  const VersionKeys keys(bucket, name.key);
+  const std::optional<Version> marker_id = co_await FindCurrentMarker(storage, keys);
+  if (marker_id) throw DeleteMarkerError(kNoSuchKey, FormatVersionId(*marker_id));
+  ThrowNoSuchKey();
 }
 
 }  // namespace
@@ -43,11 +54,13 @@ Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketC
     const Bucket bucket = co_await buckets.GetCached(name.bucket);
     auto reader = std::make_unique<ObjectReader>(storage);
     reader->bucket_ = bucket;
-    reader->native_key_ = bucket.GetObjectKey(name.key);
-    const bool found = co_await reader->ReadRecord(expected_range);
-    if (!found) {
+    reader->object_key_ = bucket.GetObjectKey(name.key);
+    if (bucket.IsVersioned()) reader->version_id_ = kNullVersionId;
+    const ReadResult result = co_await reader->ReadRecord(name, expected_range);
+    if (result == ReadResult::kChanged) continue;
+    if (result == ReadResult::kAbsent) {
       const Bucket current = co_await buckets.GetCurrentForObject(name);
-      if (current.id == bucket.id) ThrowNoSuchKey();
+      if (current.id == bucket.id) co_await RefuseAbsentObject(storage, current, name);
       continue;
     }
     const bool valid =
@@ -57,7 +70,25 @@ Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketC
   ThrowTooManyConflicts();
 }
 
-Task<bool> ObjectReader::ReadRecord(std::optional<ByteRange> expected_range) {
+Task<ObjectReader::ReadResult> ObjectReader::ReadRecord(const ObjectName& name,
+                                                        std::optional<ByteRange> expected_range) {
+  std::optional<ObjectInfo> info;
+  // The null version is at the object's key until that has been a pointer.
+  if (name.version_id.value_or(kNullVersionId) == kNullVersionId) info = co_await ReadKey(object_key_, expected_range);
+  if (info) object_key_version_ = info->version;
+  if (info ? IsPointer(*info) : name.version_id.has_value()) {
+    version_id_ = name.version_id ? name.version_id : FindVersionId(info.value());
+    info = co_await ReadKey(VersionKeys(bucket_, name.key).GetVersionKey(version_id_.value()), expected_range);
+    if (!info && !name.version_id) co_return ReadResult::kChanged;
+    if (info && IsDeleteMarker(*info)) throw DeleteMarkerError(kMethodNotAllowed, FormatVersionId(version_id_.value()));
+  }
+  if (!info) co_return ReadResult::kAbsent;
+  object_ = StoredObject::Decode(*info);
+  co_return object_.record.placeholder ? ReadResult::kAbsent : ReadResult::kFound;
+}
+
+Task<std::optional<ObjectInfo>> ObjectReader::ReadKey(std::string native_key, std::optional<ByteRange> expected_range) {
+  native_key_ = std::move(native_key);
   std::optional<ObjectInfo> info;
   if (expected_range) {
     // The bytes of a large object would be dropped again, unless an earlier attempt has reserved their memory.
@@ -77,9 +108,7 @@ Task<bool> ObjectReader::ReadRecord(std::optional<ByteRange> expected_range) {
     download_.reset();
     info = co_await legacy::ConfirmObject(storage_, std::move(info));
   }
-  if (!info) co_return false;
-  object_ = StoredObject::Decode(*info);
-  co_return !object_.record.placeholder;
+  co_return info;
 }
 
 Task<bool> ObjectReader::LoadParts() {

@@ -10,13 +10,14 @@
 #include "gateway/http/date.h"
 #include "gateway/s3_request.h"
 #include "gateway/text.h"
+#include "gateway/versions/version_keys.h"
 
 namespace kaskade::gateway {
 
 struct StoredObject {
   static StoredObject Decode(const ObjectInfo& info) {
     return {DecodeRecord<ObjectRecord>(info), info.version, info.modified_unix_us,
-            info.metadata.contains(kTagMetadataName)};
+            info.metadata.contains(kTagMetadataName), IsPointer(info)};
   }
 
   std::string GetEtag() const { return FormatEtag(record.content, record.part_count); }
@@ -26,6 +27,7 @@ struct StoredObject {
   Version version;
   uint64_t modified_unix_us = 0;
   bool has_tag = false;
+  bool is_pointer = false;
 };
 
 // Reads the object on which a write depends, or its placeholder. `bucket` must have been read during this request.
@@ -38,14 +40,19 @@ Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatal
 // Reads one version of an object with bounded memory. If that version's bytes vanish, Read throws.
 class ObjectReader final : public ByteSource {
  public:
-  // Reads the object's record and, in the same round trip, the start of `expected_range`. Throws NoSuchKey.
+  // Reads the object's record and, in the same round trip, the start of `expected_range`. Throws NoSuchKey,
+  // NoSuchVersion or DeleteMarkerError.
   static Task<std::unique_ptr<ObjectReader>> Open(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
                                                   std::optional<ByteRange> expected_range);
 
   explicit ObjectReader(Storage& storage) : storage_(storage) {}
 
   const StoredObject& GetObject() const { return object_; }
-  const std::string& GetNativeKey() const { return native_key_; }
+  // The object's own native key, and the native version that it had.
+  const std::string& GetObjectKey() const { return object_key_; }
+  Version GetObjectKeyVersion() const { return object_key_version_; }
+  // Unset in an unversioned bucket.
+  std::optional<Version> GetVersionId() const { return version_id_; }
   // Empty unless the object is multipart and LoadParts has returned true.
   const Manifest& GetParts() const { return parts_; }
 
@@ -58,8 +65,11 @@ class ObjectReader final : public ByteSource {
   Task<std::string_view> Read() override;
 
  private:
-  // Returns whether the key has an object.
-  Task<bool> ReadRecord(std::optional<ByteRange> expected_range);
+  enum class ReadResult : uint8_t { kFound, kAbsent, kChanged };
+
+  // Follows a pointer, or goes to the version that `name` has.
+  Task<ReadResult> ReadRecord(const ObjectName& name, std::optional<ByteRange> expected_range);
+  Task<std::optional<ObjectInfo>> ReadKey(std::string native_key, std::optional<ByteRange> expected_range);
   bool KeepDownloadIfReserved(RequestScope* scope, size_t size);
   // Drops the first `size` bytes of `download_`. Returns false if its version is gone.
   Task<bool> SkipBytes(uint64_t size);
@@ -67,7 +77,10 @@ class ObjectReader final : public ByteSource {
 
   Storage& storage_;
   BucketIdentity bucket_;
-  std::string native_key_;
+  std::string object_key_;
+  Version object_key_version_;
+  std::optional<Version> version_id_;
+  std::string native_key_;  // Of the record with the payload.
   StoredObject object_;
   Manifest parts_;
   size_t part_index_ = 0;

@@ -8,6 +8,7 @@
 #include "gateway/runtime/memory_budget.h"
 #include "gateway/runtime/request_scope.h"
 #include "gateway/text.h"
+#include "gateway/versions/version_store.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -28,6 +29,8 @@ void CheckSize(uint64_t size) {
   throw S3Error(kConditionalRequestConflict, "A concurrent write changed the key. Send the request again.");
 }
 
+std::string_view GetTagPrefix(bool is_pointer) { return is_pointer ? kPointerTagPrefix : kObjectTagPrefix; }
+
 // Returns the native condition that keeps `condition` true, which holds for `current`. One on the tag survives the
 // writes that keep `condition` true, so they cannot starve the request.
 KeyCondition MakeNativeCondition(const WriteCondition& condition, const std::optional<StoredObject>& current) {
@@ -36,22 +39,24 @@ KeyCondition MakeNativeCondition(const WriteCondition& condition, const std::opt
       !condition.if_none_match && !condition.size && !condition.modified_unix_s && !condition.copied_version;
   if (!current->has_tag || !is_only_if_match) return RequireKeyVersion("", current->version);
   const bool matches_any_etag = condition.if_match == "*" || KASKADE_PLANTED_BUG("s3_if_match_ignores_tag");
+  const std::string_view prefix = GetTagPrefix(current->is_pointer);
   return {.kind = KeyCondition::Kind::kTagStartsWith,
-          .tag = matches_any_etag ? std::string(kObjectTagPrefix) : MakeObjectTag(current->GetEtag())};
+          .tag = matches_any_etag ? std::string(prefix) : MakeObjectTag(current->GetEtag(), prefix)};
 }
 
 // The conditions that decide a WriteCondition without a read, by their index.
-enum TagCondition : uint8_t { kIsTaggedOrAbsent, kHasRequiredPresence, kHasEtag };
+enum TagCondition : uint8_t { kHasLayout, kIsTaggedOrAbsent, kHasRequiredPresence, kHasEtag };
 
 // Returns the batch with those, or nothing if `condition` needs a read.
-std::optional<Batch> MakeTagBatch(const WriteCondition& condition) {
+std::optional<Batch> MakeTagBatch(const WriteCondition& condition, bool is_versioned) {
   using enum KeyCondition::Kind;
-  Batch batch;
+  Batch batch{{RequireLayout(is_versioned)}};
   if (condition.IsEmpty()) return batch;
   if (condition.size || condition.modified_unix_s || condition.copied_version) return std::nullopt;
   if (condition.if_none_match && (condition.if_match || condition.if_none_match != "*")) return std::nullopt;
-  batch.conditions = {{.kind = kTagStartsWith, .tag = std::string(kObjectTagPrefix), .or_absent = true},
-                      {.kind = condition.if_match ? kPresent : kAbsent}};
+  const std::string_view prefix = GetTagPrefix(is_versioned);
+  batch.conditions.push_back({.kind = kTagStartsWith, .tag = std::string(prefix), .or_absent = true});
+  batch.conditions.push_back({.kind = condition.if_match ? kPresent : kAbsent});
   if (!condition.if_match || condition.if_match == "*") return batch;
   std::string digits = *condition.if_match;
   std::erase(digits, '"');
@@ -61,47 +66,112 @@ std::optional<Batch> MakeTagBatch(const WriteCondition& condition) {
       !MatchesEtag(*condition.if_match, etag)) {
     return std::nullopt;
   }
-  batch.conditions.push_back({.kind = kTagStartsWith, .tag = MakeObjectTag(etag)});
+  batch.conditions.push_back({.kind = kTagStartsWith, .tag = MakeObjectTag(etag, prefix)});
   return batch;
 }
 
-using ObjectWriteFunction = std::function<Task<WriteResult>(std::string native_key, Batch)>;
+// Returns the native key that gets the payload of a new object.
+std::string GetPayloadKey(const Bucket& bucket, const std::string& key) {
+  return bucket.IsVersioned() ? VersionKeys(bucket, key).GetNewVersionKey() : bucket.GetObjectKey(key);
+}
+
+// Deletes the object's key under the conditions of `batch`, with a delete marker if `bucket` is versioned.
+Task<WriteResult> WriteDeletion(Storage& storage, const Bucket& bucket, const std::string& key, Batch batch) {
+  if (!bucket.IsVersioned()) return storage.DeleteBatch(bucket.GetObjectKey(key), std::move(batch));
+  const VersionKeys keys(bucket, key);
+  const Metadata marker = {{kDeleteMarkerName, ""}};
+  return storage.PutBatch(keys.GetNewVersionKey(), Bytes(), marker, keys.AddNewVersion(std::move(batch), marker));
+}
+
+// A delete marker keeps its bucket from being deleted, like an object.
+BucketCatalog::WriteKind GetWriteKind(const Bucket& bucket, BucketCatalog::WriteKind kind) {
+  return bucket.IsVersioned() ? BucketCatalog::WriteKind::kPut : kind;
+}
+
+// After a write for the unversioned `bucket` has passed the fence and met a pointer. Only a loss allows that.
+Task<> CheckVersioningIsKnown(BucketCatalog& buckets, const Bucket& bucket) {
+  const Bucket current = co_await buckets.GetCurrent(bucket.name);
+  if (current.id != bucket.id || current.versioning != Versioning::kOff) co_return;
+  throw S3Error(kInvalidBucketState,
+                "The key has versions, but the record of the bucket '{}' was restored without versioning. Enable "
+                "versioning again.",
+                bucket.name);
+}
+
+using ObjectWriteFunction = std::function<Task<WriteResult>(const Bucket&, Batch)>;
+
+struct CommittedWrite {
+  std::optional<Version> version;  // Unset if the key of a delete was absent.
+  Bucket bucket;
+};
 
 // Runs `write` until it has been applied to an existing bucket while `condition` held, normally once and without a
-// read. Returns nothing if the key of a delete was absent. `is_repeatable` says that a refused write costs little.
-Task<std::optional<Version>> CommitWrite(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
-                                         const WriteCondition& condition, BucketCatalog::WriteKind kind,
-                                         bool is_repeatable, const ObjectWriteFunction& write) {
-  std::optional<Batch> tag_batch = is_repeatable ? MakeTagBatch(condition) : std::nullopt;
+// read. `is_repeatable` says that a refused write costs little.
+Task<CommittedWrite> CommitWrite(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                 const WriteCondition& condition, BucketCatalog::WriteKind kind, bool is_repeatable,
+                                 const ObjectWriteFunction& write) {
+  bool uses_tags = is_repeatable && MakeTagBatch(condition, /*is_versioned=*/false);
   for (int attempt = 0;; ++attempt) {
     co_await storage.WaitBeforeAttempt(attempt);
-    Task<Bucket> bucket_read = tag_batch ? buckets.GetCached(name.bucket) : buckets.GetCurrentForObject(name);
+    Task<Bucket> bucket_read = uses_tags ? buckets.GetCached(name.bucket) : buckets.GetCurrentForObject(name);
     Bucket bucket = co_await bucket_read;
-    Batch batch = tag_batch.value_or(Batch());
-    if (!tag_batch) batch = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
-    const std::string native_key = bucket.GetObjectKey(name.key);
+    Batch batch;
+    if (uses_tags) {
+      batch = MakeTagBatch(condition, bucket.IsVersioned()).value();
+    } else {
+      batch = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
+    }
     const BucketCatalog::WriteFunction write_key = [&](Batch fenced_batch) {
-      return write(native_key, std::move(fenced_batch));
+      return write(bucket, std::move(fenced_batch));
     };
-    const std::optional<WriteResult> result =
-        co_await buckets.WriteBehindFence(std::move(bucket), kind, native_key, std::move(batch), write_key);
+    const std::optional<WriteResult> result = co_await buckets.WriteBehindFence(
+        bucket, GetWriteKind(bucket, kind), bucket.GetObjectKey(name.key), std::move(batch), write_key);
     if (!result) continue;
-    if (!result->failed_condition) co_return result->version;
-    if (tag_batch && result->failed_condition != kIsTaggedOrAbsent) {
+    if (!result->failed_condition) co_return CommittedWrite{result->version, std::move(bucket)};
+    if (result->failed_condition == kHasLayout && !bucket.IsVersioned())
+      co_await CheckVersioningIsKnown(buckets, bucket);
+    if (uses_tags && result->failed_condition > kIsTaggedOrAbsent) {
       if (result->failed_condition == kHasEtag || !condition.if_match) ThrowPreconditionFailed();
       if (kind == BucketCatalog::WriteKind::kDelete && KASKADE_PLANTED_BUG("s3_conditional_delete_of_absent_key"))
-        co_return std::nullopt;
+        co_return CommittedWrite();
       ThrowNoSuchKey();
     }
-    tag_batch.reset();
+    uses_tags = false;
   }
+}
+
+// A delete marker satisfies no condition of a delete.
+Task<> RefuseCurrentMarker(Storage& storage, BucketCatalog& buckets, const ObjectName& name) {
+  const Bucket bucket = co_await buckets.GetCached(name.bucket);
+  if (!bucket.IsVersioned()) co_return;
+  const VersionKeys keys(bucket, name.key);
+  const std::optional<Version> marker_id = co_await FindCurrentMarker(storage, keys);
+  if (marker_id) ThrowPreconditionFailed();
+}
+
+Task<DeleteResult> DeleteNamedVersion(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                      const WriteCondition& condition) {
+  const Bucket bucket = co_await buckets.GetCurrentForObject(name);
+  const VersionKeys keys(bucket, name.key);
+  const VersionCheck check = [&](const std::optional<ObjectInfo>& version) {
+    if (condition.IsEmpty()) return;
+    if (version && IsDeleteMarker(*version)) ThrowPreconditionFailed();
+    condition.Check(version ? std::optional(StoredObject::Decode(*version)) : std::nullopt);
+  };
+  const bool is_delete_marker = co_await DeleteVersion(storage, keys, name.version_id.value(), check);
+  co_return DeleteResult{name.version_id, is_delete_marker};
 }
 
 }  // namespace
 
 Task<Batch> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const Bucket& bucket, const std::string& key,
                               const WriteCondition& condition) {
+  if (bucket.IsVersioned()) {
+    const VersionKeys keys(bucket, key);
+    co_await PreserveNullVersion(storage, keys);
+  }
   Batch batch;
+  batch.conditions.push_back(RequireLayout(bucket.IsVersioned()));
   if (condition.IsEmpty()) co_return batch;
   const std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
   if (condition.copied_version &&
@@ -212,49 +282,86 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
                                  const ContentSource& source, std::vector<Field> headers,
                                  const WriteCondition& condition, PutSequencer::Put* sequenced_put) {
   const uint64_t max_size = source.size.value_or(UINT64_MAX);
-  std::string native_key;
+  Bucket bucket;
   // A streamed body goes to one native key, and so needs the current bucket.
   if (max_size > (condition.IsEmpty() ? ContentWriter::kBufferSize : kMaxUncheckedBodySize)) {
-    const Bucket bucket = co_await buckets.GetCurrentForObject(name);
+    bucket = co_await buckets.GetCurrentForObject(name);
+    bucket = co_await buckets.WaitForVersioning(std::move(bucket));
     co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
-    native_key = bucket.GetObjectKey(name.key);
   } else {
-    const Bucket bucket = co_await buckets.GetCached(name.bucket);
-    native_key = bucket.GetObjectKey(name.key);
+    bucket = co_await buckets.GetCached(name.bucket);
   }
-  ContentWriter writer(storage, std::move(native_key));
+  ContentWriter writer(storage, GetPayloadKey(bucket, name.key));
   ObjectRecord record;
   record.content = co_await writer.Receive(source);
   record.headers = std::move(headers);
   if (sequenced_put != nullptr) {
-    const bool has_turn = co_await sequenced_put->WaitForTurn(source.bytes.GetArrivalTime());
+    const bool has_turn = co_await sequenced_put->WaitForTurn(source.bytes.GetArrivalTime(), bucket.IsVersioned());
     if (!has_turn) {
       KASKADE_COVER("s3: a put is superseded by a later one");
       co_return WrittenContent{std::move(record.content)};
     }
   }
-  const ObjectWriteFunction commit = [&](std::string key, Batch batch) {
+  const ObjectWriteFunction commit = [&](const Bucket& current, Batch batch) {
     if (writer.IsBuffered()) {
-      writer.SetNativeKey(std::move(key));
-    } else if (key != writer.GetNativeKey()) {
+      writer.SetNativeKey(GetPayloadKey(current, name.key));
+    } else if (current.id != bucket.id) {
       ThrowNoSuchBucket(name.bucket);  // It was deleted and created again during the transfer.
-    } else if (!writer.CanCommit()) {
+    } else if (!writer.CanCommit() || current.IsVersioned() != bucket.IsVersioned()) {
       condition.IsEmpty() ? ThrowTooManyConflicts() : ThrowConcurrentWrite();
     }
-    return writer.Commit(EncodeObjectRecord(record), std::move(batch));
+    Metadata metadata = EncodeObjectRecord(record);
+    if (current.IsVersioned()) batch = VersionKeys(current, name.key).AddNewVersion(std::move(batch), metadata);
+    return writer.Commit(std::move(metadata), std::move(batch));
   };
-  const std::optional<Version> version = co_await CommitWrite(
-      storage, buckets, name, condition, BucketCatalog::WriteKind::kPut, writer.IsBuffered(), commit);
-  if (sequenced_put != nullptr) sequenced_put->RecordCommit();
-  co_return WrittenContent{std::move(record.content), writer.GetNativeKey(), version.value()};
+  const CommittedWrite committed = co_await CommitWrite(storage, buckets, name, condition,
+                                                        BucketCatalog::WriteKind::kPut, writer.IsBuffered(), commit);
+  WrittenContent written{std::move(record.content), writer.GetNativeKey(), committed.version.value()};
+  if (committed.bucket.IsVersioned()) {
+    written.native_key = AppendKeyVersion(written.native_key, written.version);
+    written.version_id = written.version;
+  }
+  if (sequenced_put != nullptr) sequenced_put->RecordCommit(written.version_id.has_value());
+  co_return written;
 }
 
-Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name, const WriteCondition& condition) {
-  const ObjectWriteFunction delete_key = [&](std::string key, Batch batch) {
-    return storage.DeleteBatch(std::move(key), std::move(batch));
+Task<DeleteResult> DeleteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                const WriteCondition& condition) {
+  if (name.version_id) co_return co_await DeleteNamedVersion(storage, buckets, name, condition);
+  if (!condition.IsEmpty()) co_await RefuseCurrentMarker(storage, buckets, name);
+  const ObjectWriteFunction delete_key = [&](const Bucket& bucket, Batch batch) {
+    return WriteDeletion(storage, bucket, name.key, std::move(batch));
   };
-  co_await CommitWrite(storage, buckets, name, condition, BucketCatalog::WriteKind::kDelete, /*is_repeatable=*/true,
-                       delete_key);
+  const CommittedWrite committed = co_await CommitWrite(
+      storage, buckets, name, condition, BucketCatalog::WriteKind::kDelete, /*is_repeatable=*/true, delete_key);
+  co_return committed.bucket.IsVersioned() ? DeleteResult{committed.version, true} : DeleteResult();
+}
+
+Task<> ExpireObject(Storage& storage, BucketCatalog& buckets, ObjectInfo object) {
+  const std::pair<BucketIdentity, std::string> name = ParseObjectKey(object.key);
+  for (int attempt = 0;; ++attempt) {
+    co_await storage.WaitBeforeAttempt(attempt);
+    const Bucket bucket = co_await buckets.GetCached(name.first.name);
+    if (bucket.id != name.first.id) co_return;
+    if (IsPointer(object) && !bucket.IsVersioned()) {
+      co_await CheckVersioningIsKnown(buckets, bucket);
+      continue;
+    }
+    std::optional<Version> version = object.version;
+    if (bucket.IsVersioned() && !IsPointer(object)) {
+      const VersionKeys keys(bucket, name.second);
+      version = co_await MoveToNullVersion(storage, keys, object);
+      if (!version) co_return;
+    }
+    Batch batch;
+    if (!KASKADE_PLANTED_BUG("s3_expiry_ignores_version")) batch.conditions.push_back(RequireKeyVersion("", version));
+    const BucketCatalog::WriteFunction write = [&](Batch fenced_batch) {
+      return WriteDeletion(storage, bucket, name.second, std::move(fenced_batch));
+    };
+    const std::optional<WriteResult> result = co_await buckets.WriteBehindFence(
+        bucket, GetWriteKind(bucket, BucketCatalog::WriteKind::kDelete), object.key, std::move(batch), write);
+    if (result) co_return;
+  }
 }
 
 }  // namespace kaskade::gateway

@@ -44,6 +44,7 @@ struct WrittenContent {
   Content content;
   std::string native_key;  // Of its record.
   Version version;
+  std::optional<Version> version_id;  // Set in a versioned bucket.
 };
 
 // Returns nothing if the record has been replaced since, or cannot be read.
@@ -85,7 +86,7 @@ class ContentWriter {
 };
 
 // Checks `condition` against the current object, and returns a batch for that object's key whose conditions keep it
-// true.
+// true. The first is RequireLayout, which it prepares in a versioned bucket.
 Task<Batch> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const Bucket& bucket, const std::string& key,
                               const WriteCondition& condition);
 
@@ -94,7 +95,17 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
                                  const ContentSource& source, std::vector<Field> headers,
                                  const WriteCondition& condition, PutSequencer::Put* sequenced_put = nullptr);
 
-// Succeeds if the key is absent, unless `condition.if_match` is set.
-Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name, const WriteCondition& condition);
+struct DeleteResult {
+  std::optional<Version> version_id;  // Of the new delete marker, or the one that was named.
+  bool is_delete_marker = false;
+};
+
+// Deletes the version that `name` has for good. Without one it adds a delete marker if the bucket is versioned.
+// Succeeds if the key or the version is absent, unless `condition.if_match` is set.
+Task<DeleteResult> DeleteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                const WriteCondition& condition);
+
+// Like DeleteObject, but does nothing if `object`, a record at kObjectPrefix, has been replaced.
+Task<> ExpireObject(Storage& storage, BucketCatalog& buckets, ObjectInfo object);
 
 }  // namespace kaskade::gateway

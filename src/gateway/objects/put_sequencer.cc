@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/instrumentation.h"
+#include "gateway/s3_error.h"
+
 namespace kaskade::gateway {
 namespace {
 
@@ -36,7 +39,7 @@ PutSequencer::Put::~Put() {
   if (state.puts.empty()) sequencer_.keys_.erase(key_);
 }
 
-Task<bool> PutSequencer::Put::WaitForTurn(TimePoint body_end_time) {
+Task<bool> PutSequencer::Put::WaitForTurn(TimePoint body_end_time, bool expects_version) {
   scope_ = co_await CurrentScope();
   // The watchdog takes memory from requests that wait for an outage. A waiting put is in the state of the one ahead.
   const std::function<bool()> is_being_served = [this] {
@@ -45,18 +48,25 @@ Task<bool> PutSequencer::Put::WaitForTurn(TimePoint body_end_time) {
     return ahead != nullptr && ahead->scope_ != nullptr && ahead->scope_->WasBeingServed();
   };
   while (true) {
-    if (const std::optional<bool> has_turn = TryTakeTurn(body_end_time)) co_return *has_turn;
+    if (const std::optional<bool> has_turn = TryTakeTurn(body_end_time, expects_version)) co_return *has_turn;
     co_await waiter_->Wait(is_being_served);
   }
 }
 
-std::optional<bool> PutSequencer::Put::TryTakeTurn(TimePoint body_end_time) {
+std::optional<bool> PutSequencer::Put::TryTakeTurn(TimePoint body_end_time, bool expects_version) {
   const std::scoped_lock lock(sequencer_.mutex_);
   position_.body_end_time = body_end_time;
+  if (IsSuperseded() && is_superseded_by_version_ && !KASKADE_PLANTED_BUG("s3_version_is_superseded")) {
+    throw S3Error(kSlowDown, "A later put of the key has overtaken this one. Send the request again.");
+  }
   if (IsSuperseded()) return false;
   KeyState& state = key_->second;
-  const auto goes_first = [this](const Put* put) {
-    return put->waiter_ && !put->IsSuperseded() && put->position_ > position_;
+  if (std::ranges::none_of(state.puts, [](const Put* put) { return put->waiter_ != nullptr; })) {
+    state.commits_earliest_first = expects_version;
+  }
+  const auto goes_first = [&](const Put* put) {
+    return put->waiter_ && !put->IsSuperseded() &&
+           (state.commits_earliest_first ? put->position_ < position_ : put->position_ > position_);
   };
   if (state.committing_put != nullptr || std::ranges::any_of(state.puts, goes_first)) {
     if (!waiter_) waiter_ = std::make_shared<WaitList>(executor_);
@@ -67,11 +77,12 @@ std::optional<bool> PutSequencer::Put::TryTakeTurn(TimePoint body_end_time) {
   return true;
 }
 
-void PutSequencer::Put::RecordCommit() {
+void PutSequencer::Put::RecordCommit(bool has_version) {
   const std::scoped_lock lock(sequencer_.mutex_);
   for (Put* put : key_->second.puts) {
     if (put->position_.registration_number > registration_count_at_commit_) break;
     put->superseded_before_ = std::max(put->superseded_before_.value_or(position_), position_);
+    put->is_superseded_by_version_ |= has_version;
   }
 }
 

@@ -21,19 +21,19 @@ class PutSequencerTest : public testing::Test {
     return test_put;
   }
 
-  static Task<> WaitForTurn(TestPut& test_put, TimePoint body_end_time) {
+  static Task<> WaitForTurn(TestPut& test_put, TimePoint body_end_time, bool is_versioned) {
     test_put.state = "waiting";
     try {
-      const bool has_turn = co_await test_put.put->WaitForTurn(body_end_time);
+      const bool has_turn = co_await test_put.put->WaitForTurn(body_end_time, is_versioned);
       test_put.state = has_turn ? "committing" : "superseded";
-    } catch (const S3Error&) {
-      test_put.state = "cancelled";
+    } catch (const S3Error& error) {
+      test_put.state = error.code() == kSlowDown ? "refused" : "cancelled";
     }
     if (test_put.state != "committing") test_put.put.reset();
   }
 
   void EndBody(TestPut& test_put, Duration time) {
-    Task<> task = WaitForTurn(test_put, TimePoint(time));
+    Task<> task = WaitForTurn(test_put, TimePoint(time), is_versioned_);
     task.SetScope(test_put.scope.get());
     StartDetached(std::move(task));
     client_.RunSteps();
@@ -41,7 +41,7 @@ class PutSequencerTest : public testing::Test {
 
   void EndCommit(TestPut& test_put, bool succeeds) {
     ASSERT_EQ(test_put.state, "committing");
-    if (succeeds) test_put.put->RecordCommit();
+    if (succeeds) test_put.put->RecordCommit(is_versioned_);
     test_put.put.reset();
     client_.RunSteps();
   }
@@ -49,7 +49,22 @@ class PutSequencerTest : public testing::Test {
   FakeClient client_;
   PutSequencer sequencer_;
   std::list<TestPut> puts_;
+  bool is_versioned_ = false;
 };
+
+TEST_F(PutSequencerTest, VersionedPutsCommitInOrderAndAnOvertakenOneIsRefused) {
+  is_versioned_ = true;
+  TestPut& overtaken = Register();
+  TestPut& first = Register();
+  TestPut& third = Register();
+  TestPut& second = Register();
+  EndBody(first, 2s);
+  EndBody(third, 4s);
+  EndBody(second, 3s);
+  for (TestPut* test_put : {&first, &second, &third}) EndCommit(*test_put, /*succeeds=*/true);
+  EndBody(overtaken, 1s);
+  EXPECT_EQ(overtaken.state, "refused");
+}
 
 TEST_F(PutSequencerTest, LatestWaitingPutSupersedesTheOthersOnlyIfItSucceeds) {
   TestPut& first = Register();

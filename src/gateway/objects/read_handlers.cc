@@ -94,9 +94,9 @@ void AddPartAttributes(const S3Request& request, const Manifest& parts, XmlWrite
 
 // Opens the object, and loads the list of its parts if `with_parts`.
 Task<std::unique_ptr<ObjectReader>> OpenObject(Context& context, std::optional<ByteRange> range, bool with_parts) {
-  ValidateVersionId(context.request.FindParameter("versionId"));
+  const ObjectName name = GetVersionedName(context);
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    std::unique_ptr<ObjectReader> reader = co_await OpenAuthorizedObject(context, context.name, range);
+    std::unique_ptr<ObjectReader> reader = co_await OpenAuthorizedObject(context, name, range);
     bool loaded = true;
     if (with_parts) loaded = co_await reader->LoadParts();
     if (loaded) co_return reader;
@@ -118,6 +118,7 @@ Task<HttpResponse> HandleGetObject(Context& context) {
     const ObjectRecord& record = object.record;
     HttpResponse response;
     AddObjectHeaders(request, object, response);
+    AddVersionIdHeader(response, reader->GetVersionId());
     if (!CheckReadConditions(request, "", object)) {
       response.status = 304;
       co_return response;
@@ -176,6 +177,7 @@ Task<HttpResponse> HandleGetObjectAttributes(Context& context) {
     }
   }
   HttpResponse response = xml.Finish();
+  AddVersionIdHeader(response, reader->GetVersionId());
   response.AddHeader("Last-Modified", FormatHttpDate(object.modified_unix_us));
   co_return response;
 }

@@ -27,15 +27,46 @@ WriteCondition ParseDeleteCondition(std::optional<std::string_view> etag, std::o
   return condition;
 }
 
+// A key with scopes cannot destroy what versioning keeps.
+Task<DeleteResult> DeleteAuthorizedObject(Context& context, const ObjectName& name, const WriteCondition& condition) {
+  if (name.version_id && !context.credential->IsUnlimited()) {
+    const Bucket bucket = co_await context.buckets.GetCurrent(name.bucket);
+    if (bucket.IsVersioned())
+      throw S3Error(kAccessDenied, "The delete of a version needs an access key for all buckets.");
+  }
+  co_return co_await DeleteObject(context.storage, context.buckets, name, condition);
+}
+
 // `fields` are the children of an <Object> of DeleteObjects.
-Task<> DeleteListedObject(Context& context, const std::vector<Field>& fields) {
-  const ObjectName name{context.name.bucket, std::string(FindField(fields, "Key").value_or(""))};
+Task<DeleteResult> DeleteListedObject(Context& context, const std::vector<Field>& fields) {
+  ObjectName name{context.name.bucket, std::string(FindField(fields, "Key").value_or(""))};
   ValidateKey(name.key);
   AuthorizeObject(*context.credential, name.bucket, name.key);
-  ValidateVersionId(FindField(fields, "VersionId"));
+  name.version_id = ParseVersionId(FindField(fields, "VersionId"));
   const WriteCondition condition =
       ParseDeleteCondition(FindField(fields, "ETag"), FindField(fields, "Size"), FindField(fields, "LastModifiedTime"));
-  co_await DeleteObject(context.storage, context.buckets, name, condition);
+  co_return co_await DeleteAuthorizedObject(context, name, condition);
+}
+
+// Returns the indexes of `objects` in two steps. The second has the newest named version of each key that has several:
+// while that exists, the deletes of the others do not conflict.
+std::array<std::vector<size_t>, 2> PlanDeletes(const std::vector<XmlElement>& objects) {
+  const auto get_order = [&](size_t index) {  // IDs sort by age, except for null.
+    const std::string_view version_id = FindField(objects[index].children, "VersionId").value_or("");
+    return std::pair(version_id.size(), version_id);
+  };
+  std::array<std::vector<size_t>, 2> steps;
+  std::map<std::string_view, std::vector<size_t>> versions_by_key;
+  for (size_t index = 0; index < objects.size(); ++index) {
+    const std::vector<Field>& fields = objects[index].children;
+    (FindField(fields, "VersionId") ? versions_by_key[FindField(fields, "Key").value_or("")] : steps[0])
+        .push_back(index);
+  }
+  for (const auto& [key, indexes] : versions_by_key) {
+    const size_t newest = std::ranges::max(indexes, {}, get_order);
+    for (const size_t index : indexes) steps.at(index == newest && indexes.size() > 1 ? 1 : 0).push_back(index);
+  }
+  return steps;
 }
 
 void ValidateListedObject(const XmlElement& element) {
@@ -49,7 +80,7 @@ void ValidateListedObject(const XmlElement& element) {
 }
 
 // Reads the source once, and writes it. Throws ConditionalRequestConflict if a write of the target interferes.
-Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copies_headers, bool is_self_copy) {
+Task<HttpResponse> CopyObject(Context& context, Algorithm algorithm, bool copies_headers, bool is_self_copy) {
   const S3Request& request = context.request;
   const CopySource copy_source = co_await OpenCopySource(context);
   const ObjectRecord& record = copy_source.reader->GetObject().record;
@@ -57,10 +88,18 @@ Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copi
   const ContentSource source{*copy_source.reader, copy_source.size, algorithm};
   WriteCondition condition = GetWriteCondition(request);
   if (is_self_copy && !KASKADE_PLANTED_BUG("s3_unconditional_self_copy")) {
-    condition.copied_version.emplace(copy_source.reader->GetNativeKey(), copy_source.reader->GetObject().version);
+    condition.copied_version.emplace(copy_source.reader->GetObjectKey(), copy_source.reader->GetObjectKeyVersion());
   }
   std::vector<Field> headers = copies_headers ? record.headers : GetStoredHeaders(request);
-  co_return co_await WriteObject(context.storage, context.buckets, context.name, source, std::move(headers), condition);
+  const WrittenContent written =
+      co_await WriteObject(context.storage, context.buckets, context.name, source, std::move(headers), condition);
+  const std::optional<uint64_t> modified_unix_us = co_await FindModificationTime(context.storage, written);
+  XmlWriter xml = StartCopyResult("CopyObjectResult", written.content, modified_unix_us);
+  AddChecksumTypeElement(xml, written.content.checksum);
+  HttpResponse response = xml.Finish();
+  AddVersionIdHeader(response, written.version_id);
+  AddVersionIdHeader(response, copy_source.reader->GetVersionId(), kSourceVersionIdHeader);
+  co_return response;
 }
 
 Task<HttpResponse> StoreBody(Context& context, bool is_form) {
@@ -75,6 +114,7 @@ Task<HttpResponse> StoreBody(Context& context, bool is_form) {
   HttpResponse response =
       MakeUploadResponse(content, is_form ? MakeFormResponse(context.request, FormatEtag(content)) : HttpResponse());
   AddChecksumTypeHeader(response, content.checksum);
+  AddVersionIdHeader(response, written.version_id);
   co_return response;
 }
 
@@ -92,17 +132,17 @@ Task<HttpResponse> HandleCopyObject(Context& context) {
   }
   const Algorithm algorithm = FindRequestedAlgorithm(request);
   const ObjectName source_name = ParseCopySource(request.FindHeader("x-amz-copy-source").value_or(""));
-  const bool is_self_copy = source_name.bucket == context.name.bucket && source_name.key == context.name.key;
+  bool is_self_copy = source_name.bucket == context.name.bucket && source_name.key == context.name.key;
+  if (is_self_copy && source_name.version_id) {  // It restores that version.
+    const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
+    is_self_copy = !bucket.IsVersioned();
+  }
   if (is_self_copy && directive == "COPY" && algorithm == Algorithm::kNone) {
     throw S3Error(kInvalidRequest, "A copy of an object to itself must replace its metadata.");
   }
   for (int attempt = 1;; ++attempt) {
     try {
-      const WrittenContent written = co_await CopyObject(context, algorithm, directive == "COPY", is_self_copy);
-      const std::optional<uint64_t> modified_unix_us = co_await FindModificationTime(context.storage, written);
-      XmlWriter xml = StartCopyResult("CopyObjectResult", written.content, modified_unix_us);
-      AddChecksumTypeElement(xml, written.content.checksum);
-      co_return xml.Finish();
+      co_return co_await CopyObject(context, algorithm, directive == "COPY", is_self_copy);
     } catch (const S3Error& error) {
       if (error.code() != kConditionalRequestConflict || attempt == kMaxAttempts) throw;
     }
@@ -111,12 +151,15 @@ Task<HttpResponse> HandleCopyObject(Context& context) {
 
 Task<HttpResponse> HandleDeleteObject(Context& context) {
   const S3Request& request = context.request;
-  ValidateVersionId(request.FindParameter("versionId"));
+  const ObjectName name = GetVersionedName(context);
   const WriteCondition condition =
       ParseDeleteCondition(request.FindHeader("if-match"), request.FindHeader("x-amz-if-match-size"),
                            request.FindHeader("x-amz-if-match-last-modified-time"));
-  co_await DeleteObject(context.storage, context.buckets, context.name, condition);
-  co_return MakeEmptyResponse(204);
+  const DeleteResult result = co_await DeleteAuthorizedObject(context, name, condition);
+  HttpResponse response = MakeEmptyResponse(204);
+  AddVersionIdHeader(response, result.version_id);
+  if (result.is_delete_marker) response.AddHeader("x-amz-delete-marker", "true");
+  co_return response;
 }
 
 Task<HttpResponse> HandleDeleteObjects(Context& context) {
@@ -136,17 +179,22 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
   co_await ReserveMemory(context.storage.GetExecutor(),
                          (kCopiesPerKey * document.size()) + (kMemorySizePerDelete * objects.size()));
   std::vector<std::optional<S3Error>> errors(objects.size());
+  std::vector<DeleteResult> results(objects.size());
   RequestScope* scope = co_await CurrentScope();
   const auto delete_object = [&](size_t index) -> Task<> {
     try {
-      co_await DeleteListedObject(context, objects[index].children);
+      results[index] = co_await DeleteListedObject(context, objects[index].children);
       if (scope != nullptr) scope->RecordProgress();
     } catch (const S3Error& error) {
       errors[index] = error;
     }
   };
   // All start at once, so they share the nodes' syncs, and an unavailable group delays only its own keys.
-  co_await RunConcurrently(context.storage.GetExecutor(), objects.size(), delete_object, objects.size());
+  const std::array<std::vector<size_t>, 2> steps = PlanDeletes(objects);
+  for (const std::vector<size_t>& indexes : steps) {
+    const auto delete_planned_object = [&](size_t position) { return delete_object(indexes[position]); };
+    co_await RunConcurrently(context.storage.GetExecutor(), indexes.size(), delete_planned_object, objects.size());
+  }
 
   XmlWriter xml("DeleteResult");
   for (size_t index = 0; index < objects.size(); ++index) {
@@ -158,6 +206,10 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
     xml.Open(error ? "Error" : "Deleted");
     for (const auto& [name, value] : objects[index].children) {
       if (name == "Key" || name == "VersionId") xml.Add(name, value);
+    }
+    if (results[index].is_delete_marker) {
+      xml.AddBoolean("DeleteMarker", true);
+      xml.Add("DeleteMarkerVersionId", FormatVersionId(results[index].version_id.value()));
     }
     if (error) xml.Add("Code", error->code().name).Add("Message", error->what());
     xml.Close();

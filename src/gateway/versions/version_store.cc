@@ -1,0 +1,168 @@
+#include "gateway/versions/version_store.h"
+
+#include "base/instrumentation.h"
+#include "gateway/legacy/open_upload_converter.h"
+#include "gateway/runtime/task_group.h"
+
+namespace kaskade::gateway {
+namespace {
+
+constexpr uint32_t kExpiryPageSize = 64;
+
+std::optional<Version> FindNativeVersion(const std::optional<ObjectInfo>& info) {
+  return info ? std::optional(info->version) : std::nullopt;
+}
+
+// The records on which the delete of one version depends.
+struct KeyState {
+  std::optional<ObjectInfo> object;
+  std::optional<ObjectInfo> marker_guard;
+  std::optional<ObjectInfo> target;
+};
+
+Task<KeyState> ReadKeyState(Storage& storage, const VersionKeys& keys, Version version_id) {
+  KeyState state;
+  // The null version moves from the object's key to its own, so they are read in that order.
+  state.object = co_await storage.Head(keys.GetObjectKey());
+  state.object = co_await legacy::ConfirmObject(storage, std::move(state.object));
+  const auto read_guard = [&]() -> Task<> { state.marker_guard = co_await storage.Head(keys.GetMarkerGuardKey()); };
+  const auto read_target = [&]() -> Task<> { state.target = co_await storage.Head(keys.GetVersionKey(version_id)); };
+  co_await RunBoth(storage.GetExecutor(), read_guard(), read_target());
+  co_return state;
+}
+
+// Returns the batch that deletes a version that is older than `successor`.
+Batch MakeNoncurrentDelete(const VersionKeys& keys, const ObjectInfo& successor) {
+  Batch batch;
+  if (!KASKADE_PLANTED_BUG("s3_noncurrent_delete_ignores_successor")) {
+    batch.conditions.push_back({successor.key, KeyCondition::Kind::kPresent});
+  }
+  // The marker may become the only version, so ExpiredObjectDeleteMarker must visit the guard again.
+  if (IsDeleteMarker(successor)) batch.side_records.push_back({keys.GetMarkerGuardKey()});
+  return batch;
+}
+
+// Returns the batch that deletes the newest version. `next` may be null. Requires: it was listed after `state` was
+// read.
+Batch MakeCurrentDelete(const VersionKeys& keys, const KeyState& state, const ObjectInfo* next) {
+  Batch batch;
+  // Every new version changes one of these two.
+  batch.conditions.push_back(RequireKeyVersion(keys.GetObjectKey(), FindNativeVersion(state.object)));
+  if (!state.object && !KASKADE_PLANTED_BUG("s3_promotion_ignores_new_marker")) {
+    batch.conditions.push_back(RequireKeyVersion(keys.GetMarkerGuardKey(), FindNativeVersion(state.marker_guard)));
+  }
+  if (next != nullptr && !KASKADE_PLANTED_BUG("s3_deleted_version_is_promoted")) {
+    batch.conditions.push_back(RequireKeyVersion(next->key, next->version));
+  }
+  const bool promotes_marker = next != nullptr && IsDeleteMarker(*next);
+  batch.side_records.push_back({keys.GetMarkerGuardKey(), /*is_delete=*/!promotes_marker});
+  batch.side_records.push_back(next != nullptr && !promotes_marker ? keys.MakePointer(*next)
+                                                                   : SideRecord{keys.GetObjectKey(), true});
+  return batch;
+}
+
+}  // namespace
+
+Task<std::vector<ObjectInfo>> ListKeyVersions(Storage& storage, const VersionKeys& keys, uint32_t count,
+                                              std::optional<Version> older_than) {
+  ListOptions options{keys.GetVersionPrefix(), older_than ? keys.GetVersionKey(*older_than) : "", 0, keys.GetHash()};
+  std::vector<ObjectInfo> versions;
+  for (;; options.start_after = versions.back().key) {
+    options.limit = count - versions.size();
+    ListPage page = co_await storage.List(options);
+    std::ranges::move(page.objects, std::back_inserter(versions));
+    if (!page.truncated || page.objects.empty() || versions.size() >= count) co_return versions;
+  }
+}
+
+Task<std::optional<Version>> FindCurrentMarker(Storage& storage, const VersionKeys& keys) {
+  const std::optional<ObjectInfo> guard = co_await storage.Head(keys.GetMarkerGuardKey());
+  if (!guard) co_return std::nullopt;
+  const std::vector<ObjectInfo> newest = co_await ListKeyVersions(storage, keys, 1);
+  if (newest.empty() || !IsDeleteMarker(newest.front())) co_return std::nullopt;
+  co_return ParseKeyVersion(newest.front().key);
+}
+
+// These are two writes because of rule O: one that is not acknowledged may apply without its payload.
+Task<std::optional<Version>> MoveToNullVersion(Storage& storage, const VersionKeys& keys, ObjectInfo object) {
+  ObjectInfo copy{.key = keys.GetVersionKey(kNullVersionId), .modified_unix_us = object.modified_unix_us};
+  if (HasRecord(object)) copy.metadata = EncodeObjectRecord(DecodeRecord<ObjectRecord>(object));
+  const auto garbage_key = object.metadata.find(kGarbageKeyMetadataName);
+  if (garbage_key != object.metadata.end()) copy.metadata.insert(*garbage_key);
+  Batch batch;
+  batch.conditions.push_back(RequireKeyVersion(object.key, object.version));
+  batch.options.modified_unix_us = object.modified_unix_us;
+  const WriteResult copied = co_await storage.Copy(object, copy.key, copy.metadata, batch);
+  if (!copied.version) co_return std::nullopt;
+
+  KASKADE_COVER("s3_object_becomes_null_version");
+  batch.conditions.push_back(RequireKeyVersion(copy.key, copied.version));
+  // A write of the garbage key keeps the primary from putting it.
+  if (garbage_key != object.metadata.end() && !KASKADE_PLANTED_BUG("s3_null_version_loses_parts")) {
+    batch.side_records.push_back({garbage_key->second, /*is_delete=*/true});
+  }
+  const SideRecord pointer = keys.MakePointer(copy);
+  const WriteResult replaced = co_await storage.PutBatch(pointer.key, Bytes(), pointer.metadata, std::move(batch));
+  co_return replaced.version;
+}
+
+Task<> PreserveNullVersion(Storage& storage, const VersionKeys& keys) {
+  for (int attempt = 0;; ++attempt) {
+    co_await storage.WaitBeforeAttempt(attempt);
+    const std::optional<ObjectInfo> object = co_await storage.Head(keys.GetObjectKey());
+    if (!object || IsPointer(*object)) co_return;
+    if (IsPlaceholder(*object)) {
+      co_await storage.Delete(object->key, RequireVersion(object->version));
+      continue;
+    }
+    const std::optional<Version> pointer_version = co_await MoveToNullVersion(storage, keys, *object);
+    if (pointer_version) co_return;
+  }
+}
+
+Task<bool> DeleteVersion(Storage& storage, const VersionKeys& keys, Version version_id, const VersionCheck& check) {
+  for (int attempt = 0;; ++attempt) {
+    co_await storage.WaitBeforeAttempt(attempt);
+    const KeyState state = co_await ReadKeyState(storage, keys, version_id);
+    const bool has_unmoved_object = state.object && !IsPointer(*state.object);
+    const std::optional<ObjectInfo>& target =
+        has_unmoved_object && version_id == kNullVersionId ? state.object : state.target;
+    check(target);
+    if (!target) co_return false;
+    Batch batch;
+    if (has_unmoved_object) {
+      batch.conditions.push_back(RequireKeyVersion(state.object->key, state.object->version));
+      if (version_id == kNullVersionId) batch.side_records.push_back({keys.GetVersionKey(version_id), true});
+    } else {
+      const std::vector<ObjectInfo> newest = co_await ListKeyVersions(storage, keys, 2);
+      if (newest.empty() || newest.front().key > target->key) continue;
+      batch = newest.front().key != target->key
+                  ? MakeNoncurrentDelete(keys, newest.front())
+                  : MakeCurrentDelete(keys, state, newest.size() > 1 ? &newest[1] : nullptr);
+    }
+    const WriteResult result = co_await storage.DeleteBatch(target->key, std::move(batch));
+    if (result.version) co_return IsDeleteMarker(*target);
+  }
+}
+
+Task<> DeleteOlderVersions(Storage& storage, const VersionKeys& keys, ObjectInfo successor,
+                           const std::function<bool(const ObjectInfo&)>& is_due) {
+  for (Version cursor = ParseKeyVersion(successor.key); cursor != kNullVersionId;) {
+    const std::vector<ObjectInfo> versions = co_await ListKeyVersions(storage, keys, kExpiryPageSize, cursor);
+    const auto delete_version = [&](size_t index) -> Task<> {
+      if (!is_due(versions[index])) co_return;
+      co_await storage.DeleteBatch(versions[index].key, MakeNoncurrentDelete(keys, successor));
+    };
+    co_await RunConcurrently(storage.GetExecutor(), versions.size(), delete_version);
+    cursor = versions.size() < kExpiryPageSize ? kNullVersionId : ParseKeyVersion(versions.back().key);
+  }
+}
+
+Task<> DeleteExpiredMarker(Storage& storage, const VersionKeys& keys, Version guard_version) {
+  const std::vector<ObjectInfo> newest = co_await ListKeyVersions(storage, keys, 2);
+  if (newest.size() != 1 || !IsDeleteMarker(newest.front())) co_return;
+  const KeyState state{.marker_guard = ObjectInfo{.version = guard_version}};
+  co_await storage.DeleteBatch(newest.front().key, MakeCurrentDelete(keys, state, nullptr));
+}
+
+}  // namespace kaskade::gateway
