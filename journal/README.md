@@ -151,6 +151,7 @@ which awaits the gate and an independent test. `git am -3 journal/patches/s3-ver
 - [The sweeper: proof, time and full disks](s3-sweeper.md)
 - [S3 throughput for clips](s3-throughput.md)
 - [Converting the uploads of earlier releases](s3-upload-conversion.md)
+- [Versioning](s3-versioning.md)
 
 ## Testing and measurement
 

@@ -71,6 +71,8 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"DeleteBucketLifecycle", "DELETE", kBucket, Access::kAllBuckets, "lifecycle", "", HandleDeleteBucketLifecycle},
     {"GetBucketLocation", "GET", kBucket, Access::kBucketPart, "location", "", HandleGetBucketLocation},
     {"GetBucketVersioning", "GET", kBucket, Access::kBucketPart, "versioning", "", HandleGetBucketVersioning},
+    {"PutBucketVersioning", "PUT", kBucket, Access::kAllBuckets, "versioning", "", HandlePutBucketVersioning, {},
+     {kChecksum, "x-amz-trailer"}, Body::kRead},
     {"ListMultipartUploads", "GET", kBucket, Access::kPrefix, "uploads", "", HandleListMultipartUploads,
      {kListingParameters, "max-uploads key-marker upload-id-marker"}},
     {"ListObjectVersions", "GET", kBucket, Access::kPrefix, "versions", "", HandleListObjectVersions,

@@ -37,7 +37,6 @@ constexpr auto kBucketSubresources = std::to_array<Subresource>({
     {"replication", "GetBucketReplication", "PutBucketReplication", "DeleteBucketReplication"},
     {"requestPayment", "GetBucketRequestPayment", "PutBucketRequestPayment"},
     {"tagging", "GetBucketTagging", "PutBucketTagging", "DeleteBucketTagging"},
-    {"versioning", "", "PutBucketVersioning"},
     {"website", "GetBucketWebsite", "PutBucketWebsite", "DeleteBucketWebsite"},
 });
 

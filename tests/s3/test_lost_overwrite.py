@@ -28,7 +28,7 @@ def lose_write(cluster, payload, method, **parameters):
     primary, holder, intact_node = get_voters(cluster)
     with ThreadPoolExecutor(1) as pool, run_gateway(cluster, NO_SWEEP, exit_code=-signal.SIGKILL) as (endpoint, pid):
         s3 = endpoint.create_client()
-        s3.head_bucket(Bucket="clips")
+        get_outcome(s3.head_object, Bucket="clips", Key="absent")  # The gateway reads the bucket and its fence.
         apply_faults(cluster, "pause", intact_node)
         cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60_000)
         pool.submit(getattr(s3, method), **parameters)
@@ -87,3 +87,20 @@ def test_repeated_completion_does_not_acknowledge_an_unreadable_object(start_clu
         s3 = endpoint.create_client()
         assert get_outcome(s3.get_object, **TARGET) == "InternalError"
         assert get_outcome(s3.complete_multipart_upload, **completion) == "InternalError"
+
+
+def test_delete_of_a_lost_version_restores_the_multipart_version_before_it(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, s3=True)
+    s3 = Endpoint.from_cluster(cluster).create_client()
+    s3.create_bucket(Bucket="clips")
+    s3.put_bucket_versioning(Bucket="clips", VersioningConfiguration={"Status": "Enabled"})
+    s3.complete_multipart_upload(**start_upload(s3, "clips", "clip", [b"acknowledged"])[1])
+    cluster.apply_fault("kill", "gateway")
+    cluster.wait_until_clean()
+    lose_write(cluster, LOST_VALUE, "put_object", **TARGET, Body=LOST_VALUE)
+    with run_gateway(cluster, *FAST_SWEEP) as (endpoint, _):
+        s3 = endpoint.create_client()
+        wait_for_collection_pass(cluster, s3)
+        assert get_outcome(s3.get_object, **TARGET) == "InternalError"
+        s3.delete_object(**TARGET, VersionId=s3.head_object(**TARGET)["VersionId"])
+        assert s3.get_object(**TARGET)["Body"].read() == b"acknowledged"

@@ -76,7 +76,8 @@ def test_refused_put_overtakes_nothing(s3_cluster, s3, bucket, later_headers, ex
             assert s3.get_object(Bucket=bucket, Key="playlist")["Body"].read()[:3] == b"%02d-" % round_index
 
 
-def test_ffmpeg_leaves_its_last_playlist(s3_cluster, s3, bucket, tmp_path):
+@pytest.mark.parametrize("is_versioned", [False, True])
+def test_ffmpeg_leaves_its_last_playlist(s3_cluster, s3, bucket, tmp_path, is_versioned):
     """ffmpeg rewrites the playlist after each segment, on a new connection, and does not wait for the response."""
     def run_ffmpeg(*arguments):
         subprocess.run(["ffmpeg", "-nostdin", "-v", "error", *arguments], cwd=tmp_path, check=True)
@@ -85,6 +86,8 @@ def test_ffmpeg_leaves_its_last_playlist(s3_cluster, s3, bucket, tmp_path):
         lines = fetch_metrics(address).splitlines()
         return sum(float(line.split()[1]) for line in lines if line.startswith("kaskade_s3_requests_total"))
 
+    if is_versioned:
+        s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
     segment_count, address = 30, f"{s3_cluster.get_host()}:{find_free_port(s3_cluster)}"
     run_ffmpeg("-f", "lavfi", "-i", f"testsrc=duration={segment_count}:size=64x48:rate=25", "-g", "25", "source.ts")
     with run_gateway(s3_cluster, "--metrics-address", address, thread_count=4) as (gateway, _):

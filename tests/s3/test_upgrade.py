@@ -12,7 +12,16 @@ from cluster.bulk_client import BulkClient
 from cluster.full_stores import fill_cluster
 from cluster.harness import wait_until
 from cluster.releases import BINARIES, requires_release, upgrade_monitors
-from s3.endpoint import MIB, Endpoint, expect_error, get_outcome, list_part_data, run_gateway, start_upload
+from s3.endpoint import (
+    MIB,
+    Endpoint,
+    count_routed_records,
+    expect_error,
+    get_outcome,
+    list_part_data,
+    run_gateway,
+    start_upload,
+)
 from s3.stored_uploads import FAST_SWEEP, NO_SWEEP, assert_uploads_are_converted, write_uploads
 
 pytestmark = requires_release
@@ -197,3 +206,29 @@ def test_deleted_objects_of_the_release_free_a_cluster_that_was_full_at_the_upgr
         wait_until(lambda: len(list_part_data(cluster)) == 1, "the collection of the deleted objects")
         wait_until(lambda: get_outcome(new.put_object, Bucket="clips", Key="new") == "OK", "a put")
         assert read_bucket(new) == {keys[0]: bytes(MIB), "new": b""}
+
+
+def test_objects_of_the_release_become_null_versions_after_the_conversion(select_release, start_cluster):
+    cluster = start_cluster(nodes=3, s3=True)
+    old = Endpoint.from_cluster(cluster).create_client()
+    old.create_bucket(Bucket="clips")
+    old.put_object(Bucket="clips", Key="single", Body=b"single")
+    old.complete_multipart_upload(**prepare_completion(old, "multi"))
+    cluster.apply_fault("kill", "gateway")
+    upgrade_servers(cluster, select_release)
+    cluster.run("finish-upgrade", "--yes")
+    request = {"Bucket": "clips", "VersioningConfiguration": {"Status": "Enabled"}}
+    with run_gateway(cluster, NO_SWEEP) as (endpoint, _), expect_error("InvalidBucketState"):
+        endpoint.create_client().put_bucket_versioning(**request)
+    with run_gateway(cluster, *FAST_SWEEP) as (endpoint, _):
+        new = endpoint.create_client()
+        wait_until(lambda: get_outcome(new.put_bucket_versioning, **request) == "OK", "the conversion")
+        marker_ids = {key: new.delete_object(Bucket="clips", Key=key)["VersionId"] for key in ("single", "multi")}
+    cluster.run("rm", ".s3/conversion")
+    with run_gateway(cluster, *FAST_SWEEP) as (endpoint, _):
+        new = endpoint.create_client()
+        wait_until(lambda: cluster.run("ls", ".s3/conversion").stdout, "the repeated conversion")
+        wait_until(lambda: count_routed_records(cluster, "g") == 0, "the end of all garbage records")
+        for key, marker_id in marker_ids.items():
+            new.delete_object(Bucket="clips", Key=key, VersionId=marker_id)
+        assert read_bucket(new) == {key: key.encode() for key in marker_ids}

@@ -7,7 +7,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/instrumentation.h"
-#include "gateway/layout.h"
+#include "gateway/versions/version_keys.h"
 #include "support/gateway/feed_model.h"
 
 namespace kaskade::simulation::s3 {
@@ -152,9 +152,17 @@ Result<Version> ClusterModel::ApplyWrite(uint32_t caller, const Write& write) {
   for (const SideRecord& record : write.options.batch.side_records) {
     if (result.ok()) KASKADE_TRACE(environment_, "       and {} {:?}", record.is_delete ? "DELETE" : "PUT", record.key);
   }
-  if (result.ok() && write.key.starts_with(gateway::kObjectPrefix)) {
-    if (write.is_expiry) handle_expiry(write.key, write_times_.at(write.key));
-    write_times_[write.key] = environment_.GetTime();
+  if (!result.ok()) return result;
+  if (handle_write) handle_write(write, group.objects);
+  std::string object_key = write.key;
+  if (write.options.batch.options.appends_version) {
+    const auto [bucket, key] = gateway::VersionKeys::ParseName(write.key);
+    object_key = bucket.GetObjectKey(key);
+  }
+  // The move of a null version does not change the object.
+  if (object_key.starts_with(gateway::kObjectPrefix) && !write.options.metadata.contains(gateway::kVersionIdName)) {
+    if (write.is_expiry) handle_expiry(object_key, write_times_.at(object_key));
+    write_times_[object_key] = environment_.GetTime();
   }
   return result;
 }

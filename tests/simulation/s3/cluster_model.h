@@ -58,6 +58,8 @@ class ClusterModel {
   Observer* observer = nullptr;  // Must be set.
   // Runs after a lifecycle rule has deleted the object at `key`, which was written at `write_time`.
   std::function<void(const std::string& key, TimePoint write_time)> handle_expiry;
+  // Runs after each successful write, with the objects of its group. May be empty.
+  std::function<void(const Write&, const gateway::NativeObjects&)> handle_write;
   TimePoint full_end;  // Until then the disks are full.
 
  private:

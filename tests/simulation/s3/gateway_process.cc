@@ -224,7 +224,8 @@ void GatewayProcess::StartWrite(ClusterModel::Write write, Callback<Result<Versi
 }
 
 void GatewayProcess::Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) {
-  StartWrite({std::move(key), std::move(data), std::move(options)}, std::move(done));
+  const bool is_expiry = CancellationScope::GetActive() == action_scope_;
+  StartWrite({std::move(key), std::move(data), std::move(options), is_expiry}, std::move(done));
 }
 
 void GatewayProcess::Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) {

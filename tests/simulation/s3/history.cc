@@ -8,6 +8,23 @@
 
 namespace kaskade::simulation::s3 {
 
+bool Lifetime::Covers(const Operation& operation) const {
+  return start < operation.start_time && operation.end_time < end;
+}
+
+bool Lifetime::Overlaps(const Operation& operation) const {
+  return start <= operation.end_time && operation.start_time <= end;
+}
+
+bool History::HasVersionsDuring(const Operation& operation) const {
+  const uint32_t bucket = GetBucketIndex(operation.request.object);
+  const auto overlaps = [&](Lifetime lifetime) { return lifetime.Overlaps(operation); };
+  return std::ranges::any_of(versioned_periods.at(bucket), overlaps) &&
+         std::ranges::any_of(versions, [&](const StoredVersion& version) {
+           return GetBucketIndex(version.object) == bucket && overlaps(version.lifetime);
+         });
+}
+
 bool History::IsUploadDamaged(uint32_t upload) const {
   const std::string& id = uploads.at(upload)->response.upload_id;
   return std::ranges::any_of(lost_objects, [&](const auto& item) { return item.first.find(id) != std::string::npos; });

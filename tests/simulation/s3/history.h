@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <limits>
@@ -36,6 +37,7 @@ struct Operation {
   Interval interval;
   TimePoint start_time;  // True time, which no gateway can read.
   TimePoint end_time;
+  bool is_synthetic = false;  // No client has sent it.
 };
 
 // What the clients sent and received.
@@ -45,13 +47,17 @@ struct History {
   // Returns true if a loss under load took the bytes of a part, after a completion for `object` had started to use
   // them.
   bool HasLostPart(uint32_t object) const;
+  // Returns true if the bucket of `operation` was versioned, and had a version or a delete marker, during it.
+  bool HasVersionsDuring(const Operation& operation) const;
 
   std::deque<Operation> operations;
   std::vector<const Operation*> uploads;        // The successful CreateUpload requests.
   std::map<std::string, std::string> contents;  // The bytes that belong to each ETag.
   std::map<std::string, Object> lost_objects;   // Native ones.
   uint32_t loss_position = 0;
-  std::set<std::string> lost_keys;  // Of a loss in an idle cluster.
+  std::set<std::string> lost_keys;     // Of a loss in an idle cluster.
+  std::deque<StoredVersion> versions;  // Only in a scenario with versioning.
+  std::array<std::vector<Lifetime>, kMaxBucketCount> versioned_periods;
 };
 
 inline std::string Describe(const Operation& operation) {

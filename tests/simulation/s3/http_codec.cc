@@ -46,11 +46,14 @@ UnsignedRequest EncodeLifecycle(const Request& request) {
   const std::string abort = fmt::format(
       "<AbortIncompleteMultipartUpload><DaysAfterInitiation>{}</DaysAfterInitiation></AbortIncompleteMultipartUpload>",
       request.day_count);
+  const std::string noncurrent =
+      fmt::format("<NoncurrentVersionExpiration><NoncurrentDays>{}</NoncurrentDays></NoncurrentVersionExpiration>",
+                  request.day_count);
   return {"PUT", GetBucketPath(request.object), "lifecycle=",
           fmt::format("<LifecycleConfiguration><Rule><Status>Enabled</Status><Prefix>{}</Prefix>"
-                      "<Expiration><Days>{}</Days></Expiration>{}</Rule></LifecycleConfiguration>",
+                      "<Expiration><Days>{}</Days></Expiration>{}{}</Rule></LifecycleConfiguration>",
                       request.covers_bucket ? "" : GetKeyName(request.object), request.day_count,
-                      request.aborts_uploads ? abort : "")};
+                      request.aborts_uploads ? abort : "", request.expires_versions ? noncurrent : "")};
 }
 
 UnsignedRequest EncodeAction(const Request& request) {
@@ -98,6 +101,15 @@ UnsignedRequest EncodeAction(const Request& request) {
       return {"DELETE", object, upload};
     case Action::kSetLifecycle:
       return EncodeLifecycle(request);
+    case Action::kEnableVersioning:
+      return {"PUT", bucket,
+              "versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"};
+    case Action::kGetVersion:
+      return {"GET", object, "versionId=" + request.version_id};
+    case Action::kDeleteVersion:
+      return {"DELETE", object, "versionId=" + request.version_id};
+    case Action::kListVersions:
+      return {"GET", bucket, "versions="};
     default:
       return {"GET", bucket, "uploads="};
   }
@@ -176,6 +188,14 @@ Response DecodeResponse(const Request& request, const gateway::HttpResponse& htt
       throw Failure("repeated entry: {} lists {} twice", Describe(request), key);
     }
   };
+  response.version_id = root.child("Deleted") ? root.child("Deleted").child_value("DeleteMarkerVersionId")
+                                              : FindHeader(http, "x-amz-version-id");
+  for (const pugi::xml_node entry : root.children()) {
+    if (!entry.child("VersionId")) continue;
+    const std::string key = entry.child_value("Key");
+    response.versions.push_back({ParseUnsigned<uint32_t>(key.substr(key.find('-') + 1)).value(),
+                                 entry.child_value("VersionId"), RemoveQuotes(entry.child_value("ETag"))});
+  }
   add_entries(root.child("Buckets"), "Bucket", "Name");
   add_entries(root, "Contents", "Key");
   add_entries(root, "Upload", "UploadId");

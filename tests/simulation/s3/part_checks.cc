@@ -3,6 +3,7 @@
 #include "base/instrumentation.h"
 #include "gateway/legacy/legacy_layout.h"
 #include "gateway/multipart/upload_records.h"
+#include "gateway/versions/version_keys.h"
 
 namespace kaskade::simulation::s3 {
 namespace {
@@ -17,9 +18,10 @@ bool IsPartData(const std::string& key) {
 // Returns the keys of the upload and the parts that `object` needs, if it is a multipart object or an open upload.
 std::pair<UploadKeys, gateway::Manifest> ListNeededParts(const gateway::NativeObjects& group, const Object& object) {
   const std::string& key = object.info.key;
-  if (key.starts_with(gateway::kObjectPrefix)) {
+  const bool is_version = key.starts_with(gateway::kVersionPrefix) && !gateway::IsDeleteMarker(object.info);
+  if (is_version || (key.starts_with(gateway::kObjectPrefix) && !gateway::IsPointer(object.info))) {
     const auto record = gateway::DecodeRecord<gateway::ObjectRecord>(object.info);
-    const auto [bucket, name] = gateway::ParseObjectKey(key);
+    const auto [bucket, name] = gateway::ParseObjectKey(is_version ? GetRoutedKeyName(key) : key);
     if (record.part_count != 0) return {{bucket, record.upload_id}, gateway::DecodeManifest(object.data)};
   }
   if (!key.starts_with(gateway::kOpenUploadPrefix)) return {};

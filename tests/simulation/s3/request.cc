@@ -10,9 +10,10 @@ namespace kaskade::simulation::s3 {
 
 std::string Describe(const Request& request) {
   static constexpr std::array<std::string_view, static_cast<size_t>(Action::kCount)> kNames = {
-      "CreateBucket", "DeleteBucket",   "HeadBucket",    "ListBuckets", "PutObject",    "GetObject",  "HeadObject",
-      "CopyObject",   "DeleteObject",   "DeleteObjects", "ListObjects", "CreateUpload", "UploadPart", "UploadPartCopy",
-      "ListParts",    "CompleteUpload", "AbortUpload",   "ListUploads", "SetLifecycle"};
+      "CreateBucket", "DeleteBucket",     "HeadBucket",   "ListBuckets",    "PutObject",   "GetObject",
+      "HeadObject",   "CopyObject",       "DeleteObject", "DeleteObjects",  "ListObjects", "CreateUpload",
+      "UploadPart",   "UploadPartCopy",   "ListParts",    "CompleteUpload", "AbortUpload", "ListUploads",
+      "SetLifecycle", "EnableVersioning", "GetVersion",   "DeleteVersion",  "ListVersions"};
   const Action action = request.action;
   std::string text =
       fmt::format("{} {}", kNames.at(static_cast<size_t>(action)), GetBucketName(GetBucketIndex(request.object)));
@@ -21,6 +22,7 @@ std::string Describe(const Request& request) {
   }
   if (action == Action::kCopyObject || action == Action::kUploadPartCopy) text += " from " + GetKeyName(request.source);
   if (!request.upload_id.empty()) text += " upload " + request.upload_id;
+  if (!request.version_id.empty()) text += " version " + request.version_id;
   if (request.part_number != 0) text += fmt::format(" part {}", request.part_number);
   for (const auto& [number, etag] : request.part_etags) text += fmt::format(" {}={:.6}", number, etag);
   if (!request.etag.empty()) text += fmt::format(" etag {:.6}", request.etag);
@@ -39,6 +41,9 @@ std::string Describe(const Response& response) {
   if (!response.etag.empty()) text += fmt::format(" etag {:.6}", response.etag);
   if (response.tag != 0) text += fmt::format(" tag {}", response.tag);
   if (!response.upload_id.empty()) text += " upload " + response.upload_id;
+  if (!response.version_id.empty()) text += " version " + response.version_id;
+  for (const StoredVersion& version : response.versions)
+    text += fmt::format(" {}:{}={:.6}", version.object, version.id, version.etag);
   for (const auto& [name, etag] : response.entries) text += fmt::format(" {}={:.6}", name, etag);
   return text;
 }

@@ -7,7 +7,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "base/clock.h"
 #include "kaskade/client.h"
 
 namespace kaskade::simulation::s3 {
@@ -40,6 +42,10 @@ enum class Action : uint8_t {
   kAbortUpload,
   kListUploads,
   kSetLifecycle,  // Puts one rule, or deletes the configuration.
+  kEnableVersioning,
+  kGetVersion,
+  kDeleteVersion,
+  kListVersions,
   kCount,
 };
 
@@ -67,6 +73,27 @@ struct Request {
   uint32_t day_count = 0;
   bool covers_bucket = false;
   bool aborts_uploads = false;
+  bool expires_versions = false;  // The noncurrent ones.
+  std::string version_id;
+};
+
+struct Operation;
+
+// In true time.
+struct Lifetime {
+  bool Covers(const Operation& operation) const;
+  bool Overlaps(const Operation& operation) const;
+
+  TimePoint start;
+  TimePoint end = kNever;
+};
+
+struct StoredVersion {
+  uint32_t object = 0;
+  std::string id;
+  std::string etag;  // Empty for a delete marker.
+  uint32_t tag = 0;
+  Lifetime lifetime;
 };
 
 struct Response {
@@ -87,6 +114,8 @@ struct Response {
   // Of a listing: the ETag, if any, of each bucket name, key, upload ID or part number.
   std::map<std::string, std::string> entries;
   bool is_truncated = false;
+  std::string version_id;
+  std::vector<StoredVersion> versions;  // Of kListVersions, without tags and lifetimes.
 };
 
 std::string Describe(const Request& request);

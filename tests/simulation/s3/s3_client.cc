@@ -71,7 +71,7 @@ Task<Response> S3Client::SendOperation(std::deque<Operation>& operations, Reques
       (!response.etag.empty() && !history.contents.contains(response.etag))) {
     throw Failure("wrong ETag: {}", Describe(operation));
   }
-  if (operation.request.action == Action::kGetObject) {
+  if (operation.request.action == Action::kGetObject || operation.request.action == Action::kGetVersion) {
     co_await ReadBody(operation, http, process, &operations == &unrecorded_operations_);
   }
   co_return response;
@@ -85,10 +85,13 @@ void S3Client::RecordLoss(std::map<std::string, Object> native_objects) {
   }
 }
 
-void S3Client::RecordDeletion(uint32_t object) {
+void S3Client::RecordCurrentValue(uint32_t object, std::string etag, uint32_t tag) {
   last_position_ += 2;
-  history.operations.push_back(
-      {history.operations.size(), {Action::kDeleteObject, object}, {}, {last_position_ - 1, last_position_}});
+  const Action action = etag.empty() ? Action::kDeleteObject : Action::kPutObject;
+  history.operations.push_back({.index = history.operations.size(),
+                                .request = {.action = action, .object = object, .etag = std::move(etag), .tag = tag},
+                                .interval = {last_position_ - 1, last_position_},
+                                .is_synthetic = true});
 }
 
 Task<> S3Client::ReadBody(const Operation& operation, gateway::HttpResponse& http, GatewayProcess& process,

@@ -52,8 +52,9 @@ class S3Client {
   // Records the loss of `native_objects`, which deletes each object whose record is among them.
   void RecordLoss(std::map<std::string, Object> native_objects);
 
-  // Records that `object` is deleted now, without a request.
-  void RecordDeletion(uint32_t object);
+  // Records that `object` changes now, without a request. An empty `etag` deletes it.
+  void RecordCurrentValue(uint32_t object, std::string etag, uint32_t tag);
+  void RecordDeletion(uint32_t object) { RecordCurrentValue(object, "", 0); }
 
   // Whether new gateways run their background jobs, and whether those of release 0.2.0 run at all.
   bool HasUpgradeStarted() const {

@@ -289,6 +289,10 @@ class StepBuilder {
       return is_completion && !model_.history.IsUploadDamaged(request_.upload) &&
              state[upload_] == GetCompletedValue() && state[object_] == GetCompletedValue();
     };
+    if (request_.action == Action::kGetVersion &&
+        (error == "NoSuchKey" || error == "NoSuchVersion" || error == "MethodNotAllowed")) {
+      return;  // CheckVersions judges these.
+    }
     if (error == "NoSuchKey") {
       AddRead(cells, [=, this](State& state) {
         return (is_copy && state[source_bucket] == 1 && state[source_] == kAbsent) ||
@@ -305,6 +309,7 @@ class StepBuilder {
     } else if (error == "BucketAlreadyOwnedByYou" && request_.action == Action::kCreateBucket) {
       AddRead(cells, [this](State& state) { return state[bucket_] == 1; });
     } else if (error == "BucketNotEmpty" && request_.action == Action::kDeleteBucket) {
+      if (model_.history.HasVersionsDuring(operation_)) return;
       AddRead(GetObjectCells(), [this](State& state) { return !IsBucketEmpty(state); });
     } else if (error == "NoSuchUpload" && !request_.upload_id.empty()) {
       AddEndedUpload(request_.upload);

@@ -90,6 +90,17 @@ void DrawUpgrade(KeyedRandom& random, Scenario& scenario) {
   if (random.DrawFlag(0.7)) AddActions(scenario, 2, {kCreateUpload, kUploadPart, kUploadPart, kCompleteUpload});
 }
 
+void DrawVersioning(KeyedRandom& random, Scenario& scenario) {
+  using enum Action;
+  scenario.has_versioning = true;
+  scenario.ends_full = false;  // A delete marker needs free space.
+  scenario.request_count = 80;
+  if (random.DrawFlag(0.3)) FocusOnRaces(scenario, {kPutObject, kDeleteObject, kDeleteObject, kGetObject});
+  const size_t weight = 1 + scenario.actions.size() / 8;
+  AddActions(scenario, weight, {kEnableVersioning, kPutObject, kGetVersion, kListVersions});
+  AddActions(scenario, weight * random.DrawOneOf({0, 1, 4}), {kDeleteVersion});
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint32_t seed) {
@@ -119,6 +130,10 @@ Scenario DrawScenario(uint32_t seed) {
   }
   if (KeyedRandom fork = random.Fork("fences"); fork.DrawFlag(0.1)) FocusOnFences(fork, scenario);
   if (KeyedRandom fork = random.Fork("upgrade"); fork.DrawFlag(0.3)) DrawUpgrade(fork, scenario);
+  if (KeyedRandom fork = random.Fork("versioning");
+      fork.DrawFlag(0.3) && !scenario.LosesData() && scenario.released_request_count == 0) {
+    DrawVersioning(fork, scenario);
+  }
   if (KeyedRandom fork = random.Fork("lifecycle"); fork.DrawFlag(0.3) && !scenario.LosesData()) {
     scenario.day_length = fork.DrawOneOf<Duration>({300ms, 1s, 4s});
     scenario.request_gap = std::max(scenario.request_gap, scenario.day_length / fork.DrawOneOf({1, 4, 16}));

@@ -55,6 +55,7 @@ struct Scenario {
   std::vector<FaultKind> faults;
   Duration fault_gap{};
 
+  bool has_versioning = false;
   bool loses_group = false;  // While it is idle, between two workloads.
   bool loses_group_under_load = false;
   bool ends_full = false;     // From the end of the requests until everything is deleted.

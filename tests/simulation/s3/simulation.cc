@@ -6,10 +6,12 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "gateway/versions/version_keys.h"
 #include "simulation/s3/expiry_checks.h"
 #include "simulation/s3/part_checks.h"
 #include "simulation/s3/s3_model.h"
 #include "simulation/s3/upload_checks.h"
+#include "simulation/s3/version_checks.h"
 #include "simulation/s3/workload.h"
 
 namespace kaskade::simulation::s3 {
@@ -65,6 +67,8 @@ class Simulation {
         workload_(environment, client_) {
     cluster_.observer = &part_checks_;
     cluster_.handle_expiry = [this](const std::string& key, TimePoint write_time) { HandleExpiry(key, write_time); };
+    if (scenario_.has_versioning)
+      cluster_.handle_write = std::bind_front(&VersionObserver::HandleWrite, &version_observer_);
   }
 
   Task<> Run() {
@@ -95,6 +99,7 @@ class Simulation {
     CheckLinearizability(history,
                          FindMinUploadLifetime(history, scenario_.sweep.upload_lifetime, scenario_.day_length));
     CheckUploads(history);
+    CheckVersions(history);
   }
 
   Duration GetFaultTime() const { return fault_time_; }
@@ -328,7 +333,28 @@ class Simulation {
     }
   }
 
-  // Reads every object, and checks that the cluster stores no other object's or part's bytes.
+  // Returns the versions of all buckets, or nothing in a scenario without versioning.
+  Task<std::vector<StoredVersion>> ListVersions() {
+    std::vector<StoredVersion> versions;
+    for (const uint32_t object : scenario_.objects) {
+      if (!scenario_.has_versioning || object % kMaxKeysPerBucket != 0) continue;
+      const Request request{Action::kListVersions, object};
+      const Response response = co_await RequireAnswer(request);
+      std::ranges::copy(response.versions, std::back_inserter(versions));
+    }
+    co_return versions;
+  }
+
+  // An interrupted move leaves a second copy of the null version until the next write of its key.
+  bool IsCopyOfUnmovedObject(const std::string& key) const {
+    if (!key.starts_with(gateway::kVersionPrefix)) return false;
+    const auto [bucket, name] = gateway::VersionKeys::ParseName(key);
+    const Object* object =
+        gateway::FindObject(cluster_.groups[cluster_.Locate(key).group].objects, bucket.GetObjectKey(name));
+    return object != nullptr && !gateway::IsPointer(object->info);
+  }
+
+  // Reads every object and version, and checks that the cluster stores no other object's or part's bytes.
   Task<> CheckStoredBytes() {
     uint64_t live_size = 0;
     for (const uint32_t object : scenario_.objects) {
@@ -337,10 +363,18 @@ class Simulation {
       live_data_[object] = response.IsOk() ? client_.history.contents.at(response.etag) : "";
       live_size += live_data_[object].size();
     }
+    const std::vector<StoredVersion> versions = co_await ListVersions();
+    if (scenario_.has_versioning) live_size = 0;
+    for (const StoredVersion& version : versions) {
+      if (version.etag.empty()) continue;
+      const Request request{.action = Action::kGetVersion, .object = version.object, .version_id = version.id};
+      co_await RequireAnswer(request);
+      live_size += client_.history.contents.at(version.etag).size();
+    }
     uint64_t stored_size = 0;
     std::string keys;
     for (const auto& [key, size] : cluster_.ListDataKeys()) {
-      if (MayStayForEver(key) || part_checks_.MayLeak(key)) continue;
+      if (MayStayForEver(key) || part_checks_.MayLeak(key) || IsCopyOfUnmovedObject(key)) continue;
       stored_size += size;
       keys += fmt::format(" {:?}", key);
     }
@@ -413,6 +447,11 @@ class Simulation {
   Task<> DeleteEverything() {
     if (scenario_.day_length != Duration::zero() && !cluster_.IsFull()) co_await ExpireEverything();
     co_await SendToObjects(Action::kDeleteObject);
+    const std::vector<StoredVersion> versions = co_await ListVersions();
+    for (const StoredVersion& version : versions) {
+      const Request deletion{.action = Action::kDeleteVersion, .object = version.object, .version_id = version.id};
+      co_await RequireAnswer(deletion);
+    }
     // The parts of an object whose record was lost may stay until their bucket is deleted.
     if (!scenario_.LosesData() && environment_.random.DrawFlag(0.5)) {
       co_await SweepRepeatedly();
@@ -439,6 +478,7 @@ class Simulation {
   GatewayPool gateways_;
   S3Client client_;
   Workload workload_;
+  VersionObserver version_observer_{environment_, client_};
   std::array<std::string, kMaxObjectCount> live_data_;
   std::set<std::string> lost_data_ids_;  // Of the lost records of parts and attempts.
   bool is_workload_running_ = false;

@@ -113,6 +113,7 @@ Task<Response> Workload::SendOnce(Request request) {
     unknown_outcome_count_ += action == Action::kCopyObject ? 2 : 1;  // The value that a copy read is unknown too.
     if (unknown_outcome_count_ >= kMaxUnknownOutcomeCount) environment_.are_faults_active = false;
   }
+  RecordVersions(request, response);
   if (request.part_number == 0) {
     if (!response.etag.empty()) last_etags_[request.object] = response.etag;
   } else if (response.IsOk()) {
@@ -121,6 +122,15 @@ Task<Response> Workload::SendOnce(Request request) {
     part_etags_[request.upload][request.part_number] = request.etag;
   }
   co_return response;
+}
+
+void Workload::RecordVersions(const Request& request, const Response& response) {
+  std::vector<std::string>& version_ids = version_ids_[request.object];
+  if (request.action == Action::kDeleteVersion) {
+    if (response.IsOk()) std::erase(version_ids, request.version_id);
+  } else if (IsObjectWrite(request.action) && !response.version_id.empty()) {
+    version_ids.push_back(response.version_id);
+  }
 }
 
 Request Workload::DrawRequest(Action action, uint32_t object) {
@@ -136,6 +146,13 @@ Request Workload::DrawRequest(Action action, uint32_t object) {
     request.day_count = random.DrawInteger(0, 3);
     request.covers_bucket = random.DrawFlag(0.5);
     request.aborts_uploads = request.day_count != 0 && random.DrawFlag(0.2);
+    request.expires_versions = environment_.scenario.has_versioning && random.DrawFlag(0.7);
+  }
+  if (action == Action::kGetVersion || action == Action::kDeleteVersion) {
+    // Mostly one of the newest, whose deletes race with each other and with new versions.
+    const std::vector<std::string>& version_ids = version_ids_[object];
+    const size_t age = random.DrawIndex(random.DrawFlag(0.7) ? 2 : version_ids.size() + 1);
+    request.version_id = age < version_ids.size() ? version_ids[version_ids.size() - 1 - age] : "null";
   }
   if (action == Action::kGetObject && random.DrawFlag(0.3)) {
     request.range = ByteRange{random.DrawIndex(20), random.DrawInteger(1, 30)};

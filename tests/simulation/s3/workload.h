@@ -30,6 +30,7 @@ class Workload {
 
   Request DrawRequest(Action action, uint32_t object);
   Request DrawUploadRequest(Action action, uint32_t upload);
+  void RecordVersions(const Request& request, const Response& response);
   void DrawData(Request& request);
   void DrawCondition(Request& request);
   bool IsDone() const;
@@ -45,6 +46,7 @@ class Workload {
   uint32_t last_tag_ = 0;
   uint32_t last_data_number_ = 0;
   std::array<std::string, kMaxObjectCount> last_etags_;
+  std::array<std::vector<std::string>, kMaxObjectCount> version_ids_;  // Those that a client has seen and not deleted.
   std::array<std::map<uint32_t, std::string>, kMaxUploadCount> part_etags_;
 };
 
