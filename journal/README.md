@@ -2,8 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, and what failed. A file describes its own
 time, so a later one may replace its design; [docs/](../docs) describes the present. [bugs/](bugs) has one file for each
-bug, named after its symptom. [patches/](patches) has code that is not in the product: an [adaptive window for direct listings](index-servers.md) that showed no gain, and S3 versioning,
-which awaits the gate and an independent test. `git am -3 journal/patches/s3-versioning.patch` applies it, with its own journal entry.
+bug, named after its symptom. [patches/](patches) has code that is not in the product: an [adaptive window for direct listings](index-servers.md) that showed no gain.
 
 ## Replication and failover
 

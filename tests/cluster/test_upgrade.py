@@ -202,7 +202,7 @@ def test_finish_upgrade_refuses_while_a_key_has_the_routed_prefix(select_release
         assert deployment.run("ls").stdout == b""
 
 
-def test_a_new_cluster_starts_at_version_3(deployment, select_release):
+def test_new_cluster_has_version_3(deployment, select_release):
     assert b"cluster version 3 needs 0.3.0" in deployment.run("ls", check=False).stderr
     select_release("new")
     assert get_cluster_version(deployment) == 3
