@@ -131,14 +131,16 @@ class Endpoint:
 
 @contextlib.contextmanager
 def run_gateway(
-    cluster: Cluster, *options: object, ca_file: Optional[Path] = None, exit_code: int = 0, thread_count: int = 1
+    cluster: Cluster, *options: object, ca_file: Optional[Path] = None, exit_code: int = 0, thread_count: int = 1,
+    log_path: Optional[Path] = None,
 ) -> Iterator[tuple[Endpoint, int]]:
     """Runs another gateway, yields its endpoint and its pid, and asserts that it ends with `exit_code`."""
     endpoint = Endpoint.from_cluster(cluster)
     address = f"{cluster.get_host()}:{find_free_port(cluster)}"
     endpoint.url, endpoint.ca_file = f"{'https' if ca_file else 'http'}://{address}", ca_file
     command = [BINARY, "-c", cluster.config_path, "gateway", "--listen", address, f"--threads={thread_count}", *options]
-    process = subprocess.Popen(list(map(str, command)))
+    with log_path.open("ab") if log_path else contextlib.nullcontext() as log_file:
+        process = subprocess.Popen(list(map(str, command)), stderr=log_file)
     try:
         wait_until(lambda: process.poll() is not None or is_listening(endpoint.get_address()), "gateway start")
         assert process.poll() is None

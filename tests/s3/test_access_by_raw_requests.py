@@ -167,21 +167,20 @@ def test_revocation_reaches_every_thread_of_a_busy_gateway(limited, s3, bucket):
     assert get_outcome(client.get_object, Bucket=bucket, Key="a-classified") == "AccessDenied"
 
 
-def test_reload_accepts_any_line_ending_and_keeps_the_keys_after_an_error(s3_cluster, bucket, tmp_path, capfd):
-    path = tmp_path / "keys"
+def test_reload_accepts_any_line_ending_and_keeps_the_keys_after_an_error(s3_cluster, bucket, tmp_path):
+    path, log_path = tmp_path / "keys", tmp_path / "gateway.log"
     key = add_key(s3_cluster, "--credentials", path)
     line = f"{key[0]} {key[1]} read-write"
-    with run_gateway(s3_cluster, "--credentials", path, thread_count=4) as (gateway, pid):
+    with run_gateway(s3_cluster, "--credentials", path, thread_count=4, log_path=log_path) as (gateway, pid):
         client = Endpoint(gateway.url, *key).create_client()
         url = client.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "team/a"})
         form = client.generate_presigned_post(bucket, "team/a")["fields"]
 
         def reload_keys(expected_message):
-            capfd.readouterr()
+            log_offset = log_path.stat().st_size
             os.kill(pid, signal.SIGHUP)
-            output = []
-            wait_until(lambda: output.append(capfd.readouterr().err) or expected_message in "".join(output), "the log")
-            assert key[1] not in "".join(output)
+            wait_until(lambda: expected_message.encode() in log_path.read_bytes()[log_offset:], "the log")
+            assert key[1].encode() not in log_path.read_bytes()
             return (gateway.send_request("PUT", get_target(url), {})[0], post_form(gateway, bucket, form)[0],
                     get_outcome(client.put_object, Bucket=bucket, Key="other"))
 

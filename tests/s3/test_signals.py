@@ -33,11 +33,12 @@ def test_sighup_adds_changes_and_revokes_keys(s3_cluster, bucket, tmp_path):
             wait_for_outcome(first, expected)
 
 
-def test_sighup_loads_a_new_certificate_and_ignores_malformed_files(s3_cluster, bucket, tmp_path, capfd):
+def test_sighup_loads_a_new_certificate_and_ignores_malformed_files(s3_cluster, bucket, tmp_path):
     certificate, key = create_certificate(s3_cluster, tmp_path)
     path = shutil.copy(s3_cluster.config_path.with_name("s3.keys"), tmp_path)
     options = ["--tls-certificate", certificate, "--tls-key", key, "--credentials", path]
-    with run_gateway(s3_cluster, *options, ca_file=certificate) as (tls, pid):
+    log_path = tmp_path / "gateway.log"
+    with run_gateway(s3_cluster, *options, ca_file=certificate, log_path=log_path) as (tls, pid):
         connected_client = tls.create_client()
         connected_client.head_bucket(Bucket=bucket)
         create_certificate(s3_cluster, tmp_path)
@@ -48,9 +49,8 @@ def test_sighup_loads_a_new_certificate_and_ignores_malformed_files(s3_cluster, 
         key.write_text("malformed")
         (tmp_path / "s3.keys").write_text("malformed")
         os.kill(pid, signal.SIGHUP)
-        output = []
-        wait_until(lambda: output.append(capfd.readouterr().err) or "s3.keys: line 1" in "".join(output), "the error")
-        assert "cannot use the TLS certificate" in "".join(output)
+        wait_until(lambda: "s3.keys: line 1" in log_path.read_text(), "the error")
+        assert "cannot use the TLS certificate" in log_path.read_text()
         tls.create_client().head_bucket(Bucket=bucket)
 
 
