@@ -2,12 +2,6 @@
 
 namespace kaskade {
 
-HashRange MakeEqualRange(uint64_t index, uint64_t count) {
-  const auto compute_first_hash = [&](uint64_t number) { return ((number << 32) + count - 1) / count; };
-  return {static_cast<uint32_t>(compute_first_hash(index)),
-          index + 1 == count ? UINT32_MAX : static_cast<uint32_t>(compute_first_hash(index + 1) - 1)};
-}
-
 HashRange GetGroupRange(const ClusterMap& map, GroupId group) { return MakeEqualRange(group, map.groups.size()); }
 
 std::vector<GroupId> ListGroupsInRange(const ClusterMap& map, HashRange range) {
