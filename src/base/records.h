@@ -18,7 +18,7 @@
 namespace kaskade {
 
 enum class EntryKind : uint8_t {
-  kNoop,     // Starts a term, or is the barrier of a voter change.
+  kNoop,     // Starts a term, is the barrier of a voter change, or stands for a write to a sibling (RestrictEntry).
   kPut,      // Replaces the whole object.
   kDelete,   // Leaves a tombstone.
   kRefusal,  // Records a result other than kOk. Releases the unused blob staged under the request's ID, if any.
@@ -42,7 +42,7 @@ struct ObjectRecord {
 
 struct LogEntry {
   ObjectRecord record;
-  RequestId request;                    // Zero for kNoop.
+  RequestId request;                    // Zero for a kNoop that stands for no write.
   uint64_t issued_unix_us = 0;          // The client's timestamp of the request (rule D).
   StatusCode result = StatusCode::kOk;  // Not kOk for kRefusal.
   // Set only if `record.HasInlinePayload()`. An entry lacks its inline payload only if it is committed, or if the

@@ -3,6 +3,7 @@
 // Group IDs and the ranges of key hashes that they name (docs/protocol.md, "Splits"). A cluster is created with G root
 // groups of equal ranges. The children of group g, which halve its range, are G + 2g and G + 2g + 1.
 
+#include <array>
 #include <bit>
 #include <compare>
 #include <cstdint>
@@ -14,6 +15,8 @@ namespace kaskade {
 // Values of the upper 32 bits of a key's hash, from `first` through `last`. The default is all of them.
 struct HashRange {
   bool Contains(HashRange other) const { return first <= other.first && other.last <= last; }
+  // `hash` has all 64 bits.
+  bool ContainsHash(uint64_t hash) const { return first <= hash >> 32 && hash >> 32 <= last; }
   bool Overlaps(HashRange other) const { return first <= other.last && other.first <= last; }
   auto operator<=>(const HashRange&) const = default;
 
@@ -38,6 +41,7 @@ struct GroupTree {
   bool IsRoot(GroupId group) const { return group < root_count; }
   // `side` is 0 for the lower half of the range, and 1 for the upper. Requires: CanSplit.
   GroupId GetChild(GroupId group, uint32_t side) const { return root_count + (2 * group) + side; }
+  std::array<GroupId, 2> GetChildren(GroupId group) const { return {GetChild(group, 0), GetChild(group, 1)}; }
   // Requires: not IsRoot.
   GroupId GetParent(GroupId group) const { return (group - root_count) / 2; }
   // 0 for a root.
@@ -48,6 +52,10 @@ struct GroupTree {
   bool IsAncestorOrSelf(GroupId ancestor, GroupId group) const {
     while (group > ancestor && !IsRoot(group)) group = GetParent(group);
     return group == ancestor;
+  }
+  // Whether the ranges of the two overlap.
+  bool AreRelated(GroupId left, GroupId right) const {
+    return IsAncestorOrSelf(left, right) || IsAncestorOrSelf(right, left);
   }
 
   HashRange GetRange(GroupId group) const {

@@ -23,7 +23,7 @@ std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosi
 }
 
 std::string MakeReleasedBlobKey(RequestId blob) {
-  return fmt::format("{}released/{:x}.{:x}", kRetainedKeyPrefix, blob.client, blob.sequence);
+  return fmt::format("{}{:x}.{:x}", kReleasedBlobKeyPrefix, blob.client, blob.sequence);
 }
 
 std::optional<LogIndex> ParseRetainedKeyIndex(std::string_view retained_key) {

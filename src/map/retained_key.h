@@ -13,6 +13,8 @@ namespace kaskade {
 // Clients may read and delete keys with this prefix. They cannot write them, and list them only by the whole prefix.
 inline constexpr std::string_view kRetainedKeyPrefix = "\xff\xffkaskade-retained/";
 
+inline constexpr std::string_view kReleasedBlobKeyPrefix = "\xff\xffkaskade-retained/released/";
+
 inline bool IsRetainedKey(std::string_view key) { return key.starts_with(kRetainedKeyPrefix); }
 
 // Returns the start of the key that retains what version `position` of `key` has replaced. `mark` follows

@@ -1,2 +1,2 @@
-kaskade_add_module(store kaskade_base TEST_DEPENDS kaskade_memory_store)
+kaskade_add_module(store kaskade_map TEST_DEPENDS kaskade_memory_store)
 kaskade_add_subdirectories(.)

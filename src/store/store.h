@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "base/records.h"
 #include "base/space_use.h"
+#include "map/group_tree.h"
 
 namespace kaskade {
 
@@ -97,7 +98,7 @@ class Store {
   virtual bool ReuseBootCount() = 0;
   // Takes the next boot count after all, durably before it returns.
   virtual void RaiseBootCount() = 0;
-  // Returns the groups found at open. Call it once.
+  // Returns the groups found at open, none of which descends from another, even after a salvage. Call it once.
   virtual std::vector<StoredGroup> TakeRecoveredGroups() = 0;
 
   // Rule S: makes the store record proofs of commits from soon on. Release 34df209 can then no longer open it.
@@ -159,6 +160,24 @@ class Store {
 
   // Deletes everything that the store holds for `group`, staged blobs included.
   virtual void DeleteGroup(GroupId group) = 0;
+
+  // Rule Y: replaces `parent` by its two children in `tree`, in one mutation that needs no credit. A child may be
+  // forked again at once. Requires: the store holds no ancestor or descendant of `parent`, and every call has one
+  // `tree`.
+  //
+  // - Each child gets the snapshot, whatever its lineage, and the tail after RestrictEntry (fork.h).
+  // - It gets the records for which IsKeyInRange holds, with their payloads, blobs and missing flags, and a damaged
+  //   group's unclaimed payloads of those keys. It must not be audited or have a missing count of 0 unless that is
+  //   true.
+  // - It gets a claim on each incomplete, unused, unclaimed or recently replaced blob, which then behaves as its own.
+  //   Where a child would delete the blob, it only gives up its claim, and the last one deletes it. A record that takes
+  //   the blob may cancel the other claims. A start may renew the claims on a blob that is still unused.
+  // - Reads and prefetches of `parent` that are in progress finish normally, and its StageChunk and CompleteBlob calls
+  //   take effect for the children. Later reads find `parent` empty. Later mutations must not name it while the store
+  //   holds a descendant.
+  // - If a crash loses the fork, a blob that was completed for a descendant belongs to `parent`.
+  // - A child that is deleted may be created again, as an empty group.
+  virtual void ForkGroup(GroupId parent, GroupTree tree) = 0;
 
   // Durability. Mutations cause no sync by themselves.
 

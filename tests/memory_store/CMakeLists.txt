@@ -1,1 +1,1 @@
-kaskade_add_module(memory_store kaskade_base)
+kaskade_add_module(memory_store kaskade_store)

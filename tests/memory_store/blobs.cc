@@ -46,6 +46,7 @@ void MemoryStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, Chu
                              std::function<void(Status)> done) {
   const uint64_t staged_size = GetStagedSize(group, blob);
   KASKADE_CHECK(offset <= staged_size);
+  CheckOverlap(group);
   KASKADE_CHECK(ComputeCrc32c(chunk.data.view()) == chunk.crc32c);
   Status status;
   if (!HasCompleteBlob(group, blob) && offset + chunk.data.size() > staged_size) {
@@ -72,14 +73,26 @@ Status MemoryStore::FinishBlob(const BlobKey& key, uint64_t size, uint32_t crc32
     return MakeError(StatusCode::kCorrupted, "the staged blob does not match size {} and crc32c {}", size, crc32c);
   }
   if (complete == nullptr) {
-    ChangeInBackground([key, data](MemoryImage& image) { image.groups[key.first].blobs[key.second] = {data}; }, true);
+    // An image that lacks a fork has the ancestor of the group.
+    const auto add_blob = [key, data, tree = image_.tree](MemoryImage& image) {
+      for (const GroupId group : image.ResolveGroup(key.first, tree.root_count != 0 ? tree : image.tree))
+        image.groups[group].blobs[key.second] = {data};
+    };
+    ChangeInBackground(add_blob, /*survives_crash=*/true);
   }
   return {};
 }
 
 void MemoryStore::CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c,
                                std::function<void(Status)> done) {
-  RunCallback([=, this, done = std::move(done)] { done(FinishBlob({group, blob}, size, crc32c)); });
+  CheckOverlap(group);
+  RunCallback([=, this, done = std::move(done)] {
+    Status status;
+    for (const GroupId current : image_.ResolveGroup(group, image_.tree)) {
+      if (Status result = FinishBlob({current, blob}, size, crc32c); !result.ok()) status = std::move(result);
+    }
+    done(status);
+  });
 }
 
 std::vector<RequestId> MemoryStore::ListUnusedBlobs(GroupId group) const {

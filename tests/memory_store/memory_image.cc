@@ -4,6 +4,9 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/instrumentation.h"
+#include "store/fork.h"
+#include "store/reserved_groups.h"
 
 namespace kaskade {
 
@@ -55,6 +58,15 @@ void MemoryGroup::DeleteBlobIfUnused(RequestId blob) {
   if (blobs.contains(blob) && FindBlobUser(blob) == nullptr) blobs.erase(blob);
 }
 
+MemoryGroup MemoryGroup::MakeChild(HashRange range) const {
+  MemoryGroup child = *this;
+  for (LogEntry& entry : child.tail) RestrictEntry(entry, range);
+  for (const auto& [key, object] : objects) {
+    if (!IsKeyInRange(key, range)) child.EraseObject(key);
+  }
+  return child;
+}
+
 const MemoryObject* MemoryGroup::FindObject(std::string_view key) const {
   const auto found = objects.find(key);
   return found == objects.end() ? nullptr : &found->second;
@@ -75,6 +87,26 @@ const MemoryObject* MemoryGroup::FindBlobUser(RequestId blob) const {
 const MemoryGroup* MemoryImage::FindGroup(GroupId group) const {
   const auto found = groups.find(group);
   return found == groups.end() ? nullptr : &found->second;
+}
+
+void MemoryImage::ForkGroup(GroupId parent, GroupTree fork_tree) {
+  tree = fork_tree;
+  const MemoryGroup stored = std::move(groups[parent]);
+  groups.erase(parent);
+  const auto [lower, upper] = tree.GetChildren(parent);
+  groups[lower] = stored.MakeChild(tree.GetRange(lower));
+  MemoryGroup& child = groups[upper] = stored.MakeChild(tree.GetRange(upper));
+  if (KASKADE_PLANTED_BUG("blob_goes_to_one_child"))
+    std::erase_if(child.blobs, [&](const auto& blob) { return child.FindBlobUser(blob.first) == nullptr; });
+}
+
+std::vector<GroupId> MemoryImage::ResolveGroup(GroupId group, GroupTree group_tree) const {
+  std::vector<GroupId> related;
+  for (const auto& [stored, state] : groups) {
+    if (group_tree.root_count != 0 && IsPlacementGroup(std::max(stored, group)) && group_tree.AreRelated(stored, group))
+      related.push_back(stored);
+  }
+  return related.empty() ? std::vector{group} : related;
 }
 
 }  // namespace kaskade

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "store/store.h"
 
@@ -34,6 +35,9 @@ struct MemoryGroup {
   void EraseObject(std::string_view key);
   void DeleteBlobIfUnused(RequestId blob);
 
+  // Returns what the child with `range` inherits.
+  MemoryGroup MakeChild(HashRange range) const;
+
   const MemoryObject* FindObject(std::string_view key) const;
   MemoryObject* FindObject(std::string_view key);
   const MemoryObject* FindBlobUser(RequestId blob) const;
@@ -45,8 +49,12 @@ struct MemoryImage {
   Sequence sequence = 0;
   std::map<GroupId, MemoryGroup> groups;
   std::pair<uint64_t, Sequence> opened_state = {0, 1};  // The boot count and the sequence at the latest open.
+  GroupTree tree;                                       // Set by the first fork.
 
   const MemoryGroup* FindGroup(GroupId group) const;
+  void ForkGroup(GroupId parent, GroupTree fork_tree);
+  // Returns the stored ancestor of `group` in `group_tree` or its stored descendants, or else `group` itself.
+  std::vector<GroupId> ResolveGroup(GroupId group, GroupTree group_tree) const;
 };
 
 }  // namespace kaskade

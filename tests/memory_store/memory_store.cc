@@ -109,10 +109,13 @@ bool MemoryStore::CorruptPayload(GroupId group, std::string_view key) {
   const MemoryObject* object = GetGroup(group).FindObject(key);
   if (object == nullptr || object->stored.missing || object->stored.record.size == 0) return false;
   ChangeInBackground(
-      [group, stored = object->stored](MemoryImage& image) {
-        MemoryObject* damaged = image.groups[group].FindObject(stored.record.key);
-        if (damaged == nullptr || damaged->stored.missing || damaged->stored.location != stored.location) return;
-        (stored.record.blob ? image.groups[group].blobs.at(*stored.record.blob) : damaged->payload).is_corrupt = true;
+      [stored = object->stored](MemoryImage& image) {
+        // An image that lacks a fork has the object in another group.
+        for (auto& [id, state] : image.groups) {
+          MemoryObject* damaged = state.FindObject(stored.record.key);
+          if (damaged == nullptr || damaged->stored.missing || damaged->stored.location != stored.location) continue;
+          (stored.record.blob ? state.blobs.at(*stored.record.blob) : damaged->payload).is_corrupt = true;
+        }
       },
       true);
   return true;

@@ -80,6 +80,7 @@ class MemoryStore : public Store {
   void RepairPayload(GroupId group, std::string_view key, LogPosition position, const Bytes& payload) override;
   void RepairTailEntry(GroupId group, const LogEntry& entry) override;
   void DeleteGroup(GroupId group) override;
+  void ForkGroup(GroupId parent, GroupTree tree) override;
 
   Sequence RequestSync() override { return requested_sequence_ = image_.sequence; }
   Sequence GetDurableSequence() const override { return durable_image_.sequence; }
@@ -144,6 +145,8 @@ class MemoryStore : public Store {
   // Deletes the corrupt payload of `object`, or with a null `object` the corrupt `blob`.
   void DiscardPayload(GroupId group, const MemoryObject* object, std::optional<RequestId> blob);
   Status FinishBlob(const BlobKey& key, uint64_t size, uint32_t crc32c);
+  // Aborts if `group` is new, and the store holds one of its ancestors or descendants.
+  void CheckOverlap(GroupId group) const;
   void RunCallback(std::function<void()> callback);
   void DeliverRange(const MemoryPayload& payload, uint64_t offset, uint32_t length, ReadCallback done);
   uint64_t CountLiveBytes() const;

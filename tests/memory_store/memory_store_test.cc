@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "kaskade/batch.h"
 
 namespace kaskade {
 namespace {
@@ -26,6 +27,58 @@ void StageBlob(Store& store, RequestId blob, const std::string& data) {
   const auto expect_ok = [](const Status& status) { EXPECT_TRUE(status.ok()); };
   store.StageChunk(kGroup, blob, 0, {Bytes::Copy(data), ComputeCrc32c(data)}, expect_ok);
   store.CompleteBlob(kGroup, blob, data.size(), ComputeCrc32c(data), expect_ok);
+}
+
+constexpr GroupTree kTree{4};
+constexpr GroupId kLower = 10;
+constexpr GroupId kUpper = 11;
+
+std::string MakeKeyOf(GroupId group, std::string_view name) {
+  return MakeRoutedKey(name, uint64_t{kTree.GetRange(group).first} << 32);
+}
+
+TEST(MemoryStoreTest, ForkDividesRecordsAndTailButCopiesSharedKeys) {
+  MemoryStore store;
+  const std::string local_key = MakeGroupLocalKey("fence", 0);
+  Commit(store, MakePut(1, MakeKeyOf(kLower, "a"), "x"));
+  Commit(store, MakePut(2, local_key, ""));
+  LogEntry batch = MakePut(3, MakeKeyOf(kUpper, "b"), "y");
+  batch.side_records.emplace().push_back({{1, 3}, EntryKind::kDelete, local_key});
+  store.AppendEntry(kGroup, batch);
+  store.AppendEntry(kGroup, MakePut(4, MakeKeyOf(kUpper, "c"), "z"));
+  store.ForkGroup(kGroup, kTree);
+
+  EXPECT_EQ(store.GetImage().FindGroup(kGroup), nullptr);
+  EXPECT_EQ(store.ScanByIndex(kLower, 0, 10).size(), 2U);
+  ASSERT_EQ(store.ScanByIndex(kUpper, 0, 10).size(), 1U);
+  EXPECT_TRUE(store.Lookup(kUpper, local_key));
+  EXPECT_EQ(store.GetImage().FindGroup(kUpper)->tail.at(0).GetSideRecords().size(), 1U);
+  const std::deque<LogEntry>& tail = store.GetImage().FindGroup(kLower)->tail;
+  EXPECT_EQ(tail.at(0).record, batch.GetSideRecords()[0]);
+  EXPECT_FALSE(tail.at(0).side_records || tail.at(0).payload);
+  EXPECT_EQ(tail.at(1).record, (ObjectRecord{.position = {1, 4}}));
+  EXPECT_EQ(tail.at(1).request, (RequestId{1, 4}));
+}
+
+TEST(MemoryStoreTest, ChildReleasesOnlyItsOwnClaimOnABlob) {
+  MemoryStore store;
+  StageBlob(store, {7, 1}, "data");
+  store.ForkGroup(kGroup, kTree);
+  store.ReleaseUnusedBlob(kLower, {7, 1});
+  EXPECT_FALSE(store.HasCompleteBlob(kLower, {7, 1}));
+  EXPECT_TRUE(store.HasCompleteBlob(kUpper, {7, 1}));
+}
+
+TEST(MemoryStoreTest, BlobOfAChildOutlivesALostFork) {
+  MemoryStore store;
+  Commit(store, MakePut(1, "a", "x"));
+  store.CompleteSync(store.RequestSync());
+  store.StageChunk(kGroup, {7, 1}, 0, {Bytes::Copy("data"), ComputeCrc32c("data")}, [](const Status&) {});
+  store.ForkGroup(kGroup, kTree);
+  store.CompleteBlob(kUpper, {7, 1}, 4, ComputeCrc32c("data"), [](const Status& status) { EXPECT_TRUE(status.ok()); });
+  MemoryStore reopened(store.GetDurableImage());
+  EXPECT_EQ(reopened.TakeRecoveredGroups().size(), 1U);
+  EXPECT_TRUE(reopened.HasCompleteBlob(kGroup, {7, 1}));
 }
 
 TEST(MemoryStoreTest, CrashKeepsEveryPrefixThatIncludesTheDurableMutations) {

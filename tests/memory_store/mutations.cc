@@ -10,12 +10,17 @@ namespace kaskade {
 
 template <typename GroupChange>
 void MemoryStore::Mutate(GroupId group, GroupChange change) {
+  CheckOverlap(group);
   const uint64_t live_bytes = capacity_bytes_ ? CountLiveBytes() : 0;
   change(image_.groups[group]);
   if (capacity_bytes_) garbage_bytes_ += live_bytes - std::min(live_bytes, CountLiveBytes());
   pending_changes_.push_back({++image_.sequence, false, [group, change = std::move(change)](MemoryImage& image) {
                                 change(image.groups[group]);
                               }});
+}
+
+void MemoryStore::CheckOverlap(GroupId group) const {
+  KASKADE_CHECK(image_.groups.contains(group) || image_.ResolveGroup(group, image_.tree) == std::vector{group});
 }
 
 void MemoryStore::ChangeInBackground(Change change, bool survives_crash) {
@@ -135,6 +140,22 @@ void MemoryStore::DeleteGroup(GroupId group) {
   const auto is_in_group = [group](const auto& item) { return item.first.first == group; };
   std::erase_if(incomplete_blobs_, is_in_group);
   std::erase_if(replaced_blobs_, is_in_group);
+}
+
+// A claim is a copy here, so no record cancels the sibling's.
+void MemoryStore::ForkGroup(GroupId parent, GroupTree tree) {
+  KASKADE_CHECK(tree.CanSplit(parent) && (image_.tree.root_count == 0 || image_.tree == tree));
+  KASKADE_CHECK(image_.ResolveGroup(parent, tree) == std::vector{parent});
+  image_.ForkGroup(parent, tree);
+  pending_changes_.push_back({++image_.sequence, false, [=](MemoryImage& image) { image.ForkGroup(parent, tree); }});
+  const auto copy_to_children = [&](auto& blobs) {
+    for (auto blob = blobs.lower_bound({parent, RequestId()}); blob != blobs.end() && blob->first.first == parent;) {
+      for (const GroupId child : tree.GetChildren(parent)) blobs[{child, blob->first.second}] = blob->second;
+      blob = blobs.erase(blob);
+    }
+  };
+  copy_to_children(incomplete_blobs_);
+  copy_to_children(replaced_blobs_);
 }
 
 }  // namespace kaskade

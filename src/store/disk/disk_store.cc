@@ -252,6 +252,9 @@ class JournaledStore final : public DiskStore {
     Commit({.kind = OperationKind::kSetTailRecord, .group = group, .data = EncodeRecord(entry.record)}, *entry.payload);
   }
 
+  // No map has a split until this store can fork.
+  void ForkGroup(GroupId /*parent*/, GroupTree /*tree*/) override { KASKADE_CHECK(false); }
+
   void DeleteGroup(GroupId group) override {
     blobs_.DropStagedBlobs(group);
     if (state_.FindGroup(group) != nullptr) Commit({.kind = OperationKind::kDeleteGroup, .group = group});
