@@ -452,7 +452,8 @@ class JournaledStore final : public DiskStore {
 
   SpaceMonitor::Usage GetUsage() const {
     return {blobs_.CountStoredBytes() + state_.removing_segment_bytes + auditor_.damaged_bytes(),
-            blobs_.released_bytes() + compactor_.CountFreeingBytes()};
+            blobs_.released_bytes() + compactor_.CountFreeingBytes(),
+            state_.journal->unwritten_bytes() + blobs_.unwritten_bytes()};
   }
 
   // Fewer syncs slow the writers down by degrees. A backlog refuses them, and followers then fall behind.

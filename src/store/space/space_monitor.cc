@@ -180,9 +180,8 @@ void SpaceMonitor::MeasureSpace() {
   StoreContext& context = state_.context;
   const DiskSpace disk = context.file_system.GetSpace(context.layout.directory);
   uint64_t capacity_bytes = disk.total_bytes;
-  disk_available_bytes_ =
-      SubtractOrZero(disk.available_bytes + context.spare_segments.bytes() + context.packs->GetSpareBytes(),
-                     state_.journal->unwritten_bytes());
+  disk_available_bytes_ = SubtractOrZero(
+      disk.available_bytes + context.spare_segments.bytes() + context.packs->GetSpareBytes(), usage_.unwritten_bytes);
   if (context.options.capacity_bytes != 0) capacity_bytes = std::min(capacity_bytes, context.options.capacity_bytes);
   if (const auto used = used_bytes_at_disk_full_) {
     capacity_bytes = std::min(capacity_bytes, *used + ComputeReserveBytes(*used, *used) * 7 / 8);

@@ -13,8 +13,9 @@ namespace kaskade {
 class SpaceMonitor {
  public:
   struct Usage {
-    uint64_t other_bytes = 0;    // Outside the segment table and the index.
-    uint64_t freeing_bytes = 0;  // Of released blobs and of the index, which background work will free soon.
+    uint64_t other_bytes = 0;      // Outside the segment table and the index.
+    uint64_t freeing_bytes = 0;    // Of released blobs and of the index, which background work will free soon.
+    uint64_t unwritten_bytes = 0;  // Accepted, but not yet in the file system's count.
   };
 
   SpaceMonitor(StoreState& state, std::function<Usage()> get_usage);
