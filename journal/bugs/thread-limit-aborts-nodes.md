@@ -7,6 +7,7 @@
 **Fix.** Each pool starts its first thread with the process and keeps it. Further threads are optional, so a limit only delays tasks. A lookup that gets no thread fails like any
 other, and the cached address stays in use. A process that cannot start its first threads still ends, before it has joined. Running the task on the caller was rejected: it would put disk waits on the event loop.
 
-**Cost.** About nine idle threads for each node.
+**Cost.** About nine idle threads for each node. 2,400 nodes then needed 36,000 tasks, above the kernel's default `pid_max` of 32,768. So pools now start all threads on demand, and one
+reserve thread for each process runs the tasks of those that get none. At the limit a long task then delays the other pools too.
 
 **Test.** `test_nodes_store_objects_while_they_cannot_start_threads` in `tests/cluster/test_process_environment.py`.

@@ -9,6 +9,8 @@ namespace {
 
 // Timers fire on multiples of this, so that those of several groups share one wake-up of the process.
 constexpr Duration kTimerResolution = 2ms;
+// Bounds a step of the event loop. A node with the usual number of groups wakes once for its sweep.
+constexpr size_t kSweepBatchSize = 256;
 
 }  // namespace
 
@@ -48,7 +50,27 @@ void GroupTable::Wake(GroupId group) {
   if (slot != nullptr && !std::exchange(slot->woken, true)) woken_.push_back(group);
 }
 
+void GroupTable::StartSweep() {
+  if (next_sweep_batch_time_ != kNever) return;
+  next_swept_group_ = 0;
+  SweepNextBatch();
+}
+
+void GroupTable::SweepNextBatch() {
+  auto next = std::ranges::lower_bound(ids_, next_swept_group_);
+  for (size_t count = 0; count < kSweepBatchSize && next != ids_.end(); ++count, ++next) {
+    Find(*next)->Sweep();
+    Wake(*next);
+  }
+  next_sweep_batch_time_ = kNever;
+  if (next == ids_.end()) return;
+  next_swept_group_ = *next;
+  const auto batch_count = static_cast<int>(ids_.size() / kSweepBatchSize) + 1;
+  next_sweep_batch_time_ = context_.clock.now + context_.options.sweep_interval / (2 * batch_count);
+}
+
 TimePoint GroupTable::Poll() {
+  if (context_.clock.now >= next_sweep_batch_time_) SweepNextBatch();
   const Sequence durable_sequence = context_.store.GetDurableSequence();
   if (std::exchange(durable_sequence_, durable_sequence) != durable_sequence) {
     for (const GroupId group : awaiting_sync_) {
@@ -71,9 +93,9 @@ TimePoint GroupTable::Poll() {
   woken_.clear();
   for (; !timers_.empty(); timers_.pop()) {
     const Slot* slot = FindSlot(timers_.top().second);
-    if (slot != nullptr && slot->timer == timers_.top().first) return slot->timer;
+    if (slot != nullptr && slot->timer == timers_.top().first) return std::min(slot->timer, next_sweep_batch_time_);
   }
-  return kNever;
+  return next_sweep_batch_time_;
 }
 
 GroupTable::Changes GroupTable::TakeChanges() {
@@ -108,8 +130,13 @@ void GroupTable::UpdateHealth(GroupId group, Slot& slot, const std::optional<Gro
   if (health == slot.health) return;
   auto position = std::partition_point(health_.begin(), health_.end(),
                                        [&](const GroupHealth& other) { return other.group < group; });
-  if (std::exchange(slot.health, health)) position = health_.erase(position);
-  if (health) health_.insert(position, *health);
+  if (!std::exchange(slot.health, health)) {
+    health_.insert(position, *health);
+  } else if (health) {
+    *position = *health;
+  } else {
+    health_.erase(position);
+  }
 }
 
 }  // namespace kaskade

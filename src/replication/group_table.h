@@ -40,6 +40,8 @@ class GroupTable {
 
   void Wake(GroupId group);
   bool HasWokenGroups() const { return !woken_.empty(); }
+  // Sweeps every group once: a first batch now, and the others in later polls, within half a sweep interval.
+  void StartSweep();
   TimePoint Poll();
   // Returns what has happened since the previous call.
   Changes TakeChanges();
@@ -58,6 +60,7 @@ class GroupTable {
   using Timer = std::pair<TimePoint, GroupId>;
 
   Slot* FindSlot(GroupId group) const;
+  void SweepNextBatch();
   void PollSlot(GroupId group, Slot& slot);
   void UpdateHealth(GroupId group, Slot& slot, const std::optional<GroupHealth>& health);
 
@@ -68,6 +71,8 @@ class GroupTable {
   std::vector<GroupId> woken_;
   std::vector<GroupId> awaiting_sync_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  GroupId next_swept_group_ = 0;
+  TimePoint next_sweep_batch_time_ = kNever;  // Set during a sweep.
   Sequence durable_sequence_ = 0;
   Changes changes_;
 };

@@ -204,9 +204,14 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   bool SkipsKnownRow(const MapDelta& delta) const override {
     const bool is_skip = delta.base_epoch == context_.map.epoch && delta.epoch > GetFollowingEpoch(delta.base_epoch);
-    return (is_skip || delta.base_epoch == 0) && std::ranges::any_of(groups_.ids(), [&](GroupId group) {
-             return SkipsRow(delta, group, groups_.Find(group)->row().version);
-           });
+    if (!is_skip && delta.base_epoch != 0) return false;
+    boost::unordered_flat_map<GroupId, const GroupRow*> new_rows;
+    for (const RowChange& change : delta.rows) {
+      if (HoldsGroup(change.group)) new_rows[change.group] = &change.row;
+    }
+    return std::ranges::any_of(groups_.ids(), [&](GroupId group) {
+      return SkipsRow(delta, new_rows[group], groups_.Find(group)->row().version);
+    });
   }
 
   std::vector<GroupHealth> CollectHealth() const override { return groups_.health(); }
@@ -435,10 +440,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     next_sweep_time_ = context_.clock.now + context_.options.sweep_interval;
     stage_server_.Sweep();
     feed_poll_server_.Sweep();
-    for (const GroupId group : groups_.ids()) {
-      groups_.Find(group)->Sweep();
-      groups_.Wake(group);
-    }
+    groups_.StartSweep();
     if (context_.clock.now >= early_message_deadline_) early_messages_.clear();
     recovery_pacer_.UpdateClientTraffic();
     if (context_.map.HasVersion(ClusterVersion::kUpgradedServers)) credit_grantor_.SetPeers(peers_.ListPeers());

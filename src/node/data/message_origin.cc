@@ -34,12 +34,11 @@ MessageOrigin ClassifyOrigin(const ClusterMap& map, const GroupRow& known_row, c
   return is_skipped ? MessageOrigin::kOtherHistory : MessageOrigin::kOwnHistory;
 }
 
-bool SkipsRow(const MapDelta& delta, GroupId group, RowVersion version) {
+bool SkipsRow(const MapDelta& delta, const GroupRow* new_row, RowVersion version) {
   const Epoch epoch = RoundDownToEpoch(version);
   const bool is_kept = delta.base_epoch != 0 && epoch <= delta.base_epoch;
   if (is_kept || epoch > delta.epoch || KASKADE_PLANTED_BUG("apply_map_past_lost_row")) return false;
-  const auto change = std::ranges::find(delta.rows, group, &RowChange::group);
-  return change == delta.rows.end() || RoundDownToEpoch(change->row.version) < epoch;
+  return new_row == nullptr || RoundDownToEpoch(new_row->version) < epoch;
 }
 
 }  // namespace kaskade

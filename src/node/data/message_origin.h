@@ -16,7 +16,8 @@ enum class MessageOrigin {
 // `known_row` is the row that this node uses for the group of `header`.
 MessageOrigin ClassifyOrigin(const ClusterMap& map, const GroupRow& known_row, const GroupHeader& header);
 
-// Whether `delta` takes a map past `version` of the row of `group`, without a row that is as new.
-bool SkipsRow(const MapDelta& delta, GroupId group, RowVersion version);
+// Whether `delta` takes a map past `version` of a group's row, without a row that is as new. `new_row` is the row of
+// that group in `delta`, or null.
+bool SkipsRow(const MapDelta& delta, const GroupRow* new_row, RowVersion version);
 
 }  // namespace kaskade
