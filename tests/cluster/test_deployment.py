@@ -1,6 +1,7 @@
 """Deploys a cluster as docs/operations.md says, and replaces its monitors."""
 
 import json
+import re
 import signal
 
 from cluster.deployment import Deployment
@@ -31,7 +32,8 @@ def test_status_names_the_cause_when_etcd_rejects_the_monitors():
         def read_error():
             return deployment.run("status", "--timeout-s", 0.5, check=False).stderr
 
-        wait_until(lambda: b"bad certificate" in read_error(), "the TLS error reaches the operator")
+        # The alert depends on the version of etcd.
+        wait_until(lambda: re.search(b"bad certificate|certificate required", read_error()), "the TLS error reaches the operator")
 
 
 def test_replace_each_monitor_at_a_new_address(deployment):
