@@ -256,7 +256,7 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
   }
   // The map does not show damage, so every group is inspected.
   std::map<NodeId, std::vector<GroupId>> groups_by_node;
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
+  for (const GroupId group : map.groups.GetIds()) {
     for (const NodeId node : ListMemberNodes(map.groups[group])) {
       if (map.GetNode(node).up) groups_by_node[node].push_back(group);
     }
@@ -265,7 +265,7 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
   std::map<GroupId, Copies> copies_by_group = CollectCopies(replies);
   std::map<GroupId, bool> stopped_groups;
   std::map<GroupId, Copies> suspect_groups;
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
+  for (const GroupId group : map.groups.GetIds()) {
     const GroupRow& row = map.groups[group];
     const Copies& copies = copies_by_group[group];
     const std::vector<NodeId> members = ListMemberNodes(row);
@@ -303,7 +303,7 @@ Status CheckOtherVotersHaveHistory(AdminClient& client, NodeId node, const std::
   if (map->groups.empty()) return MakeError(StatusCode::kUnavailable, "the map of epoch {} has no groups", map->epoch);
   std::vector<GroupId> groups;
   std::map<NodeId, std::vector<GroupId>> groups_by_node;
-  for (GroupId group = 0; group < map->groups.size(); ++group) {
+  for (const GroupId group : map->groups.GetIds()) {
     if (!log_ends.empty() && !log_ends.contains(group)) continue;
     groups.push_back(group);
     for (const Member voter : map->groups[group].voters) {

@@ -12,7 +12,7 @@
 namespace kaskade {
 
 using NodeId = uint32_t;   // Small and dense: an index into ClusterMap::nodes.
-using GroupId = uint32_t;  // An index into ClusterMap::groups.
+using GroupId = uint32_t;  // Sparse: names a range of hashes (map/group_tree.h).
 using Epoch = uint64_t;    // A version of the cluster map.
 using LogIndex = uint64_t;
 using Sequence = uint64_t;  // Counts a store's mutations; never decreases across restarts of an intact store.

@@ -78,7 +78,7 @@ void IndexServer::StartFollower() {
     follower_.emplace(clock_, network_, options_, map_, *slice, writer_);
   } else {
     exit_status_ = MakeError(StatusCode::kInvalidArgument, "{} groups are too few for the {} slices of index_servers",
-                             map_.groups.size(), options_.slice_count);
+                             map_.groups.GetCount(), options_.slice_count);
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -11,18 +11,9 @@
 #include "base/records.h"
 #include "base/types.h"
 #include "map/cluster_version.h"
+#include "map/leaf_table.h"
 
 namespace kaskade {
-
-inline constexpr size_t kReplicaCount = 3;
-
-using VoterSet = boost::container::static_vector<Member, kReplicaCount>;
-using TargetSet = boost::container::static_vector<NodeId, kReplicaCount>;
-
-template <typename Range, typename Value>
-bool Contains(const Range& range, const Value& value) {
-  return std::find(range.begin(), range.end(), value) != range.end();
-}
 
 struct NodeRecord {
   std::string address;  // "host:port", for TCP and UDP. Empty if this ID is unused.
@@ -38,28 +29,6 @@ struct NodeRecord {
 
   bool operator==(const NodeRecord&) const = default;
 };
-
-struct GroupRow {
-  RowVersion version = 0;            // The epoch of the row's latest change.
-  Term term = 0;                     // The epoch in which `primary` was appointed.
-  Member primary;                    // One of `voters`. It leads only if its incarnation is at most `term`.
-  VoterSet voters;                   // 2 or 3, in succession order.
-  TargetSet targets;                 // Where the group should be. A target that is up and is not a voter is a learner.
-  std::vector<Member> past_members;  // Former voters that keep their data, since voters may still lack payloads.
-  // Rule X: the epoch in which an operator last restarted the history from the copy on `lineage_source`, or 0.
-  Epoch lineage = 0;
-  Member lineage_source;
-  // An extra learner that becomes a voter in place of an evicted target. It copies the metadata and takes new writes,
-  // but pulls no payloads while 2 targets are live voters.
-  NodeId stand_in = kNoNode;
-
-  bool operator==(const GroupRow&) const = default;
-};
-
-// Returns the nodes of the voters, past members, targets and stand-in of `row`, each once and in that order.
-std::vector<NodeId> ListMemberNodes(const GroupRow& row);
-// Returns whether `node` is one of those.
-bool NamesNode(const GroupRow& row, NodeId node);
 
 // The steps of classic peering, as bits of ClusterSettings::serial_steps.
 enum SerialStep : uint8_t {
@@ -80,15 +49,21 @@ struct ClusterSettings {
   uint64_t recovery_bytes_per_s = 0;   // Limit for what one node pulls; 0 leaves the rate to the node's pacing.
   bool maintenance = false;            // No data moves because of down nodes.
   // Clients of release 0.2.0 could not decode a further field, so this is their unused length of a read lease. At
-  // version 1 it keeps what earlier releases wrote: 0, 1 or a multiple of 1,000.
-  uint32_t encoded_version = 0;
+  // version 1 it keeps what earlier releases wrote: 0, 1 or a multiple of 1,000. The upper 32 bits are the root
+  // count, so those clients cannot decode a map with a split.
+  uint64_t encoded_version = 0;
 
   ClusterVersion GetVersion() const {
-    const auto version = static_cast<ClusterVersion>(encoded_version);
+    const auto version = static_cast<ClusterVersion>(encoded_version & UINT32_MAX);
     const bool is_raised = version == ClusterVersion::kUpgradedServers || version == ClusterVersion::kUpgradedClients;
     return is_raised ? version : ClusterVersion::kMixedServers;
   }
-  void SetVersion(ClusterVersion version) { encoded_version = static_cast<uint32_t>(version); }
+  void SetVersion(ClusterVersion version) {
+    encoded_version = (uint64_t{GetRootGroupCount()} << 32) | static_cast<uint32_t>(version);
+  }
+  // The number of groups before the first split, or 0 if there has been none.
+  uint32_t GetRootGroupCount() const { return encoded_version >> 32; }
+  void SetRootGroupCount(uint32_t count) { encoded_version = (uint64_t{count} << 32) | (encoded_version & UINT32_MAX); }
 
   bool operator==(const ClusterSettings&) const = default;
 };
@@ -98,11 +73,6 @@ struct NodeChange {
   NodeRecord record;
 };
 
-struct RowChange {
-  GroupId group = 0;
-  GroupRow row;
-};
-
 // Turns the map of `base_epoch` into that of `epoch`. With `base_epoch` 0 it is a snapshot and replaces any older map.
 struct MapDelta {
   Epoch base_epoch = 0;
@@ -110,6 +80,7 @@ struct MapDelta {
   uint64_t commit_unix_us = 0;  // When the commit of `epoch` returned, by the monitor's clock; 0 if unknown.
   std::optional<ClusterSettings> settings;
   std::vector<NodeChange> nodes;
+  // Rows for the descendants of a group retire it. A snapshot's are in ascending order of IDs.
   std::vector<RowChange> rows;
 };
 
@@ -117,7 +88,7 @@ struct ClusterMap {
   Epoch epoch = 0;
   ClusterSettings settings;
   std::vector<NodeRecord> nodes;
-  std::vector<GroupRow> groups;  // Empty until the monitor has placed the groups.
+  LeafTable groups;  // Empty until the monitor has placed the groups.
 
   // Whether the cluster version is at least `version`. A certified history never lowers it.
   bool HasVersion(ClusterVersion version) const { return settings.GetVersion() >= version; }
@@ -145,16 +116,24 @@ struct ClusterMap {
   // never have received the history.
   bool HasLostLineageSource(const GroupRow& row) const;
 
-  // Group g owns the g-th of `groups.size()` equal ranges of hashes. These require that `groups` is not empty.
-  GroupId GetGroupOfHash(uint64_t hash) const;
+  // These require that `groups` is not empty.
+  GroupId GetGroupOfHash(uint64_t hash) const { return groups.GetLeafOfHash(hash); }
   // Uses GetKeyHash from cluster version 3, and HashKey before.
   GroupId GetGroupOfKey(std::string_view key) const;
 
   // Applies `delta` and returns true, unless it is not newer, does not follow `epoch` or fails IsValidDelta.
   bool ApplyDelta(const MapDelta& delta);
   MapDelta MakeSnapshot() const;
+  // Replaces `group` by its children, as a split in `epoch` does.
+  void SplitGroup(GroupId group);
 
   bool operator==(const ClusterMap&) const = default;
 };
+
+// Rule S1: returns the rows of the two groups that replace `group` from `epoch`.
+std::array<RowChange, 2> MakeChildRows(GroupTree tree, GroupId group, GroupRow row, Epoch epoch);
+
+// Returns the groups of `map` that `delta` retires, in ascending order. Requires: `delta` is not applied yet.
+std::vector<GroupId> ListRetiredGroups(const ClusterMap& map, const MapDelta& delta);
 
 }  // namespace kaskade

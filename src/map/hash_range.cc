@@ -2,14 +2,14 @@
 
 namespace kaskade {
 
-HashRange GetGroupRange(const ClusterMap& map, GroupId group) { return MakeEqualRange(group, map.groups.size()); }
-
 std::vector<GroupId> ListGroupsInRange(const ClusterMap& map, HashRange range) {
   std::vector<GroupId> groups;
   if (map.groups.empty()) return groups;
-  const auto find_group = [&](uint64_t hash) { return static_cast<GroupId>((hash * map.groups.size()) >> 32); };
-  for (GroupId group = find_group(range.first); group <= find_group(range.last); ++group) {
-    if (IsGroupInRange(map, group, range)) groups.push_back(group);
+  for (uint64_t hash = range.first; hash <= range.last;) {
+    const GroupId group = map.GetGroupOfHash(hash << 32);
+    const HashRange group_range = GetGroupRange(map, group);
+    if (group_range.first == hash) groups.push_back(group);
+    hash = uint64_t{group_range.last} + 1;
   }
   return groups;
 }

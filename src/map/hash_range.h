@@ -10,8 +10,8 @@
 
 namespace kaskade {
 
-// Requires: `group` is in `map`.
-HashRange GetGroupRange(const ClusterMap& map, GroupId group);
+// Requires: `map` has groups. `group` may be retired.
+inline HashRange GetGroupRange(const ClusterMap& map, GroupId group) { return map.groups.GetTree().GetRange(group); }
 
 // Returns the groups whose first hash is in `range`, in hash order. Ranges that partition the hashes thus partition the
 // groups, whatever their bounds.

@@ -11,9 +11,10 @@ constexpr size_t kMaxSliceGroupCount = 25'000;
 }  // namespace
 
 std::optional<HashRange> GetSliceRange(const ClusterMap& map, uint32_t slice, uint32_t slice_count) {
-  const uint64_t group_count = map.groups.size();
-  const auto first_group = static_cast<GroupId>(slice * group_count / slice_count);
-  const auto end_group = static_cast<GroupId>((slice + 1) * group_count / slice_count);
+  // Whole roots, so that no split changes a slice.
+  const uint64_t root_count = map.groups.GetTree().root_count;
+  const auto first_group = static_cast<GroupId>(slice * root_count / slice_count);
+  const auto end_group = static_cast<GroupId>((slice + 1) * root_count / slice_count);
   if (first_group == end_group) return std::nullopt;
   return HashRange{GetGroupRange(map, first_group).first, GetGroupRange(map, end_group - 1).last};
 }

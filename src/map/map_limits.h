@@ -14,7 +14,11 @@ inline constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
 // least 2 distinct voters.
 bool IsValidRow(const GroupRow& row, size_t node_count = kMaxNodeCount);
 
-// Whether `delta` has valid node IDs and rows, leaves no group of `map` without a row, and removes no group.
+// Returns the number of root groups that `map` has once `delta` is applied.
+size_t GetRootCountAfter(const ClusterMap& map, const MapDelta& delta);
+
+// Whether `delta` has valid node IDs and rows, gives each hash exactly one group, and keeps the root count and the
+// splits of `map`. A split needs cluster version 3.
 bool IsValidDelta(const ClusterMap& map, const MapDelta& delta);
 
 }  // namespace kaskade

@@ -27,7 +27,7 @@ class BootTest : public testing::Test {
 
 TEST_F(BootTest, RegistersAllNodesAndPlacesTheGroupsInOneEpoch) {
   EXPECT_EQ(cluster_.store.records.size(), 1);
-  ASSERT_EQ(map_.groups.size(), 30);
+  ASSERT_EQ(map_.groups.GetCount(), 30);
   EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, 30);
 }
 
@@ -36,7 +36,7 @@ TEST_F(BootTest, StartsANewTermInTheEpochOfTheBoot) {
   cluster_.StartNode(0);  // So fast that nobody has noticed the crash.
   cluster_.RunFor(1s);
   EXPECT_EQ(GetGeneration(), 1);
-  for (GroupId group = 0; group < map_.groups.size(); ++group) {
+  for (const GroupId group : map_.groups.GetIds()) {
     if (before.groups[group].primary.node != 0) {
       EXPECT_EQ(map_.groups[group], before.groups[group]);
       continue;
@@ -250,7 +250,7 @@ TEST_F(BootTest, RestartsAColdClusterInOneEpochWithTheSamePrimaries) {
   }
   cluster_.RunFor(60s);
   EXPECT_EQ(cluster_.store.records.size(), 2);
-  for (GroupId group = 0; group < map_.groups.size(); ++group) {
+  for (const GroupId group : map_.groups.GetIds()) {
     EXPECT_EQ(map_.groups[group].primary, before.groups[group].primary);
     EXPECT_EQ(map_.groups[group].term.value(), cluster_.store.head);
   }

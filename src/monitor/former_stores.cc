@@ -12,7 +12,7 @@ bool NamesMember(const GroupRow& row, Member member) {
 }
 
 bool IsNamedInAnyRow(const EpochBuilder& builder, Member member) {
-  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+  for (const GroupId group : builder.GetGroupIds()) {
     if (NamesMember(builder.GetRow(group), member)) return true;
   }
   return false;
@@ -50,7 +50,7 @@ void ReinstateReturnedStores(EpochBuilder& builder) {
       if (store.store_id != ledger.store_id) return false;
       const Member former{node, store.generation};
       const Member current = builder.GetMember(node);
-      for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+      for (const GroupId group : builder.GetGroupIds()) {
         const GroupRow& row = builder.GetRow(group);
         if (NamesMember(row, former) && !Contains(row.voters, current)) {
           ReplaceMember(builder, group, former, current);
@@ -67,7 +67,7 @@ void ForgetDeclaredStores(EpochBuilder& builder) {
            std::ranges::count(builder.GetLedger(past.node).former_stores, past.generation, &FormerStore::generation) ==
                0;
   };
-  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+  for (const GroupId group : builder.GetGroupIds()) {
     if (std::ranges::none_of(builder.GetRow(group).past_members, is_declared)) continue;
     GroupRow& row = builder.EditRow(group);
     for (const Member past : std::vector(row.past_members)) {

@@ -28,17 +28,21 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
   if (status.incarnation == previous.incarnation && previous.stopping) status.stopping = true;
   std::vector<NodeId> displaced_nodes;
   for (const GroupHealth& health : status.groups) {
-    if (health.group >= groups_.size() || IsReordered(health)) continue;
-    if (const GroupReport& old = groups_[health.group];
+    if (!groups_.contains(health.group) || IsReordered(health)) continue;
+    if (const GroupReport& old = groups_.at(health.group);
         old.reporter == node && health.missing_count < old.health.missing_count) {
       AddRecoveredObjects(old.health.missing_count - health.missing_count, old.time);
     }
-    if (IsServing(health.state)) serving_times_[health.group] = clock_.now;
-    GroupReport& report = groups_[health.group];
+    GroupReport& report = groups_.at(health.group);
     const bool is_new_ballot =
         GetBallot(health.row_version) != 0 && (GetBallot(report.health.row_version) == 0 || report.reporter != node);
     const NodeId appointed_node = state_.map.groups[health.group].primary.node;
-    report = {health, node, status.map_epoch, clock_.now, is_new_ballot ? clock_.now : report.ballot_time};
+    report = {health,
+              node,
+              status.map_epoch,
+              clock_.now,
+              is_new_ballot ? clock_.now : report.ballot_time,
+              IsServing(health.state) ? clock_.now : report.serving_time};
     if (is_new_ballot && appointed_node != node && FindHealth(health.group) != nullptr)
       displaced_nodes.push_back(appointed_node);
   }
@@ -64,7 +68,7 @@ bool ReportTable::IsReordered(const NodeStatus& status, const NodeObservation& o
 }
 
 bool ReportTable::IsReordered(const GroupHealth& health) const {
-  const GroupReport& report = groups_[health.group];
+  const GroupReport& report = groups_.at(health.group);
   const bool is_in_map = RemoveBallot(report.health.row_version) <= state_.map.groups[health.group].version;
   return health.row_version < report.health.row_version &&
          (is_in_map || clock_.now < report.time + options_.status_expiry);
@@ -104,9 +108,20 @@ bool ReportTable::IsDisplacedRepeatedly(NodeId node) const {
          clock_.now < observation.displacement_end_time + observation.displacement_probation;
 }
 
+void ReportTable::UpdateGroupSet(const MapDelta& delta) {
+  const LeafTable& leaves = state_.map.groups;
+  if (delta.base_epoch != 0 && groups_.size() == leaves.GetCount()) return;
+  for (const RowChange& change : delta.rows) {
+    GroupId known = change.group;
+    while (!groups_.contains(known) && !leaves.GetTree().IsRoot(known)) known = leaves.GetTree().GetParent(known);
+    const TimePoint serving_time = groups_[known].serving_time;
+    groups_.try_emplace(change.group, GroupReport{.serving_time = serving_time});
+  }
+  erase_if(groups_, [&](const auto& entry) { return !leaves.Contains(entry.first); });
+}
+
 void ReportTable::HandleDelta(const MapDelta& delta) {
-  groups_.resize(state_.map.groups.size());
-  serving_times_.resize(groups_.size(), TimePoint::min());
+  UpdateGroupSet(delta);
   for (const auto& [node, record] : delta.nodes) {
     NodeObservation& observation = EditObservation(node);
     const NodeRecord& old = observation.record;
@@ -166,8 +181,9 @@ bool ReportTable::IsOnProbation(NodeId node) const {
 }
 
 const GroupHealth* ReportTable::FindHealth(GroupId group) const {
-  if (group >= groups_.size()) return nullptr;
-  const GroupReport& report = groups_[group];
+  const auto found = groups_.find(group);
+  if (found == groups_.end()) return nullptr;
+  const GroupReport& report = found->second;
   const GroupRow& row = state_.map.groups[group];
   const RowVersion version = RemoveBallot(report.health.row_version);
   const bool is_ballot = version != report.health.row_version;
@@ -182,19 +198,19 @@ const GroupHealth* ReportTable::FindHealth(GroupId group) const {
 }
 
 Member ReportTable::GetActingPrimary(GroupId group) const {
-  return GetBallotAge(group) ? state_.map.GetMember(groups_[group].reporter) : state_.map.groups[group].primary;
+  return GetBallotAge(group) ? state_.map.GetMember(groups_.at(group).reporter) : state_.map.groups[group].primary;
 }
 
 std::optional<Duration> ReportTable::GetBallotAge(GroupId group) const {
-  if (group >= groups_.size() || GetBallot(groups_[group].health.row_version) == 0 || FindHealth(group) == nullptr)
+  if (const GroupHealth* health = FindHealth(group); health == nullptr || GetBallot(health->row_version) == 0)
     return std::nullopt;
-  return clock_.now - groups_[group].ballot_time;
+  return clock_.now - groups_.at(group).ballot_time;
 }
 
 bool ReportTable::IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId node) const {
   const GroupHealth* health = FindHealth(group);
   return health != nullptr && Contains(health->*list, node) &&
-         GetObservation(node).changed_epoch <= groups_[group].map_epoch;
+         GetObservation(node).changed_epoch <= groups_.at(group).map_epoch;
 }
 
 bool ReportTable::HasCompleteCopy(GroupId group, NodeId node) const {
@@ -206,7 +222,7 @@ bool ReportTable::MayLackObjects(GroupId group) const {
   if (GetGroupState(group) != GroupState::kDegraded) return false;
   const ClusterMap& map = state_.map;
   const GroupRow& row = map.groups[group];
-  const GroupHealth& health = groups_[group].health;
+  const GroupHealth& health = groups_.at(group).health;
   const auto is_live = [&](Member member) { return map.IsLive(member); };
   const bool has_sources = !row.past_members.empty() && std::ranges::all_of(row.past_members, is_live) &&
                            std::ranges::all_of(row.voters, is_live);
@@ -233,7 +249,8 @@ GroupState ReportTable::GetGroupState(GroupId group) const {
   if (health == nullptr || !IsServing(health->state) || !IsLive(GetActingPrimary(group))) {
     return GroupState::kPeering;
   }
-  if (!IsQuorum(CountLiveVoters(row)) || GetObservation(groups_[group].reporter).is_silent) return GroupState::kPeering;
+  if (!IsQuorum(CountLiveVoters(row)) || GetObservation(groups_.at(group).reporter).is_silent)
+    return GroupState::kPeering;
   const bool is_clean = health->state == GroupState::kClean && RemoveBallot(health->row_version) == row.version &&
                         row.past_members.empty() && map.AreTargetsLiveVoters(row) &&
                         std::ranges::all_of(row.targets, [&](NodeId target) {
@@ -243,19 +260,20 @@ GroupState ReportTable::GetGroupState(GroupId group) const {
 }
 
 bool ReportTable::IsReportPending(GroupId group) const {
-  return GetGroupState(group) == GroupState::kPeering && clock_.now < serving_times_[group] + kMaxReportDelay &&
+  return GetGroupState(group) == GroupState::kPeering &&
+         clock_.now < groups_.at(group).serving_time + kMaxReportDelay &&
          IsQuorum(CountLiveVoters(state_.map.groups[group]));
 }
 
 GroupCounts ReportTable::CountGroups() const {
-  GroupCounts counts{.total = state_.map.groups.size()};
-  for (GroupId group = 0; group < counts.total; ++group) {
+  GroupCounts counts{.total = state_.map.groups.GetCount()};
+  for (const GroupId group : state_.map.groups.GetIds()) {
     const GroupState state = GetGroupState(group);
     counts.serving += state != GroupState::kPeering ? 1 : 0;
     counts.clean += state == GroupState::kClean ? 1 : 0;
     counts.unreported += IsReportPending(group) ? 1 : 0;
     counts.incomplete += MayLackObjects(group) ? 1 : 0;
-    if (state == GroupState::kDegraded) counts.missing_objects += groups_[group].health.missing_count;
+    if (state == GroupState::kDegraded) counts.missing_objects += groups_.at(group).health.missing_count;
   }
   return counts;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <optional>
 #include <vector>
@@ -103,6 +104,7 @@ class ReportTable {
     Epoch map_epoch = 0;
     TimePoint time;
     TimePoint ballot_time;
+    TimePoint serving_time = TimePoint::min();  // Of the latest report that it, or an ancestor, serves.
   };
 
   struct RecoverySample {
@@ -114,6 +116,8 @@ class ReportTable {
   // Whether `status` was sent before the one in `observation`.
   bool IsReordered(const NodeStatus& status, const NodeObservation& observation) const;
   bool IsReordered(const GroupHealth& health) const;
+  // Replaces the reports of retired groups by empty ones of their leaves.
+  void UpdateGroupSet(const MapDelta& delta);
   size_t CountLiveVoters(const GroupRow& row) const;
   void RecordDisplacement(NodeObservation& observation) const;
   void AddRecoveredObjects(uint64_t count, TimePoint since);
@@ -123,9 +127,8 @@ class ReportTable {
   const MonitorState& state_;
   std::vector<NodeObservation> nodes_;
   std::vector<NodeId> unrecorded_failures_;
-  std::vector<GroupReport> groups_;
-  std::vector<TimePoint> serving_times_;         // By group: of the latest report that it serves.
-  std::deque<RecoverySample> recovery_samples_;  // Objects recovered since each time, until the next.
+  boost::unordered_flat_map<GroupId, GroupReport> groups_;  // One for each group of the map.
+  std::deque<RecoverySample> recovery_samples_;             // Objects recovered since each time, until the next.
 };
 
 }  // namespace kaskade

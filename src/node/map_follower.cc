@@ -41,8 +41,8 @@ void MapFollower::ExpectEpoch(Epoch epoch) {
 
 void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
   const RowFilter is_urgent = [this](const MapDelta& delta, const RowChange& change) {
-    return delta.epoch > map_.epoch && (delta.base_epoch == 0 || change.group >= is_own_group_.size() ||
-                                        is_own_group_[change.group] || NamesNode(change.row, options_.id));
+    return delta.epoch > map_.epoch && (delta.base_epoch == 0 || !map_.groups.Contains(change.group) ||
+                                        own_groups_.contains(change.group) || NamesNode(change.row, options_.id));
   };
   for (Bytes& input = update.encoded_deltas.bytes; !input.empty();) {
     std::optional<DecodedDelta> decoded = TakeDelta(input, is_urgent);
@@ -65,9 +65,11 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
     }
     RestartFetchTimer();
     handle_delta_(delta);
-    is_own_group_.resize(map_.groups.size());
-    for (const auto& [group, row] : delta.rows)
-      is_own_group_[group] = NamesNode(row, options_.id) || holds_group_(group);
+    erase_if(own_groups_, [&](GroupId group) { return !map_.groups.Contains(group); });
+    for (const auto& [group, row] : delta.rows) {
+      own_groups_.erase(group);
+      if (NamesNode(row, options_.id) || holds_group_(group)) own_groups_.insert(group);
+    }
     RetainDelta(std::move(*decoded));
   }
 }
@@ -147,8 +149,8 @@ void MapFollower::ApplyForeignRows(RetainedDelta& retained) {
   KASKADE_COVER("node.foreign_rows_applied");
   Bytes input = retained.encoding;
   TakeDelta(input, [this](const MapDelta& /*delta*/, const RowChange& change) {
-    GroupRow& row = map_.groups[change.group];
-    if (change.row.version > row.version) row = change.row;
+    const GroupRow* row = map_.groups.Find(change.group);
+    if (row != nullptr && change.row.version > row->version) map_.groups.SetRows({&change, 1});
     return false;
   });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <functional>
 #include <vector>
@@ -67,7 +68,7 @@ class MapFollower {
   std::optional<MapUpdate> snapshot_;        // Of `map_`, once a client has asked for it.
   std::deque<RetainedDelta> recent_deltas_;  // Consecutive, and ending at `map_.epoch`.
   size_t retained_size_ = 0;
-  std::vector<bool> is_own_group_;  // By group: whether its row names this node, or the node holds it.
+  boost::unordered_flat_set<GroupId> own_groups_;  // Those whose row names this node, or that the node holds.
   TimePoint foreign_rows_time_ = kNever;
 
   bool started_ = false;

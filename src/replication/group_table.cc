@@ -39,7 +39,7 @@ const Group* GroupTable::PrefetchGroup(GroupId group) const {
 
 ReplyHeader GroupTable::MakeReplyHeader(const RequestHeader& request, ReplyCode code) const {
   const ClusterMap& map = context_.map;
-  if (request.group >= map.groups.size()) return {request.tag, code, map.epoch};
+  if (!map.groups.Contains(request.group)) return {request.tag, code, map.epoch};
   const Group* group = Find(request.group);
   return kaskade::MakeReplyHeader(request, code, group != nullptr ? group->row() : map.groups[request.group],
                                   map.epoch);

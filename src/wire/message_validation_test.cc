@@ -50,7 +50,8 @@ TEST(MessageValidationTest, MapRefusesADeltaThatSkipsOrRemovesGroups) {
   EXPECT_FALSE(map.ApplyDelta({.base_epoch = 1, .epoch = 2, .rows = {{UINT32_MAX, MakeRow()}}}));
   EXPECT_FALSE(map.ApplyDelta({.base_epoch = 1, .epoch = 2, .nodes = {{kMaxNodeCount}}}));
   EXPECT_FALSE(map.ApplyDelta({.epoch = 2}));
-  EXPECT_TRUE(map.ApplyDelta({.base_epoch = 1, .epoch = 2, .rows = {{1, MakeRow()}}}));
+  EXPECT_FALSE(map.ApplyDelta({.base_epoch = 1, .epoch = 2, .rows = {{1, MakeRow()}}}));
+  EXPECT_TRUE(map.ApplyDelta({.base_epoch = 1, .epoch = 2, .rows = {{0, MakeRow()}}}));
 }
 
 TEST(MessageValidationTest, DecoderLimitsTheMemoryOfASequence) {

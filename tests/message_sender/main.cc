@@ -78,7 +78,7 @@ class MessageSender final : public Actor {
   void AimMessage(Body& body, PeerId receiver) const {
     if constexpr (requires { body.page.header; }) AimMessage(body.page, receiver);
     if constexpr (requires { body.header.receiver_incarnation; }) {
-      const GroupId group = body.header.group % map_.groups.size();
+      const GroupId group = body.header.group % map_.groups.GetCount();
       body.header = {.group = group,
                      .term = map_.groups[group].term,
                      .row_version = map_.groups[group].version,

@@ -160,7 +160,7 @@ void ClientHistory::Check(const Invariants& invariants) const {
 void ClientHistory::CheckOutcomes(const Invariants& invariants) const {
   std::vector<Version> committed_versions(payloads_.size());
   std::map<std::string, std::set<Version>> unclaimed_deletes;
-  for (GroupId group = 0; group < cluster_.GetMap().groups.size(); ++group) {
+  for (const GroupId group : cluster_.GetMap().groups.GetIds()) {
     for (const LogEntry& entry : invariants.GetLog(group).GetEntries()) {
       entry.VisitChanges([&](const ObjectRecord& record) {
         if (record.kind == EntryKind::kDelete) unclaimed_deletes[record.key].insert(record.position);

@@ -80,14 +80,14 @@ std::optional<std::string> FindUncleanState(const Cluster& cluster, const Invari
       return fmt::format("unhealthy node: n{} {}", node.GetNodeId(), Describe(record));
     }
   }
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
+  for (const GroupId group : map.groups.GetIds()) {
     if (const Problem problem = FindGroupProblem(cluster, group, invariants.GetLog(group))) {
       return fmt::format("{} in G{} {}", *problem, group, Describe(map.groups[group]));
     }
   }
   const bool is_known = std::ranges::any_of(cluster.monitors, [&](const MonitorProcess& process) {
     const Monitor* monitor = process.GetMonitor();
-    return monitor != nullptr && monitor->IsLeader() && monitor->CountGroups().clean == map.groups.size();
+    return monitor != nullptr && monitor->IsLeader() && monitor->CountGroups().clean == map.groups.GetCount();
   });
   return is_known ? Problem() : "unreported health: no leading monitor counts every group as clean";
 }

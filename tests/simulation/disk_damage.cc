@@ -43,7 +43,7 @@ bool DiskDamage::CanLoseDisk(const NodeProcess& node) const {
       return false;
     }
   }
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
+  for (const GroupId group : map.groups.GetIds()) {
     if (cluster_.lost_groups.contains(group)) return false;
     for (const Member voter : map.groups[group].voters) {
       if (voter.node != node.GetNodeId() && !cluster_.IsIntact(voter)) return false;
@@ -223,7 +223,7 @@ std::vector<Member> DiskDamage::DestroyVoters(GroupId group) {
   std::vector<Member> voters(map.groups[group].voters.begin(), map.groups[group].voters.end());
   if (!std::ranges::all_of(voters, [&](Member voter) { return CanLoseDisk(cluster_.nodes[voter.node]); })) return {};
   if (voters.size() > 2 && random.DrawFlag(0.8)) voters.erase(voters.begin() + random.DrawIndex(voters.size()));
-  for (GroupId other = 0; other < map.groups.size(); ++other) {
+  for (const GroupId other : map.groups.GetIds()) {
     const auto lost_count = std::ranges::count_if(voters, [&](Member voter) {
       const GroupRow& row = map.groups[other];
       return cluster_.FindDurableGroup(voter, other) != nullptr || Contains(row.voters, voter) ||

@@ -55,7 +55,7 @@ void FaultInjector::ScheduleRandomFault() {
   if (!environment_.AreFaultsActive()) return;
   const Duration gap = environment_.scenario.fault_gap;
   environment_.Schedule(random_.DrawFlag(0.3) ? random_.DrawDuration(100us, gap) : random_.AddJitter(gap), [this] {
-    const GroupId group = random_.DrawIndex(cluster_.GetMap().groups.size());
+    const GroupId group = random_.DrawElement(cluster_.GetMap().groups.GetIds());
     const GroupRow& row = cluster_.GetMap().groups[group];
     const NodeId node = random_.DrawOneOf(
         {row.primary.node, random_.DrawElement(row.voters).node, random_.DrawIndex(cluster_.nodes.size())});

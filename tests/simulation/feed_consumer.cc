@@ -57,7 +57,7 @@ void FeedConsumer::DestroyActor() {
 }
 
 void FeedConsumer::StartRead() {
-  for (auto group = static_cast<GroupId>(round_start_indexes_.size()); group < cluster_.GetMap().groups.size();
+  for (auto group = static_cast<GroupId>(round_start_indexes_.size()); group < cluster_.GetMap().groups.GetCount();
        ++group) {
     round_start_indexes_.push_back(invariants_.GetLog(group).GetLastPosition().index);
   }
@@ -144,7 +144,7 @@ void FeedConsumer::CheckRound() const {
 void FeedConsumer::CheckFinalCopy() const {
   const ClusterMap& map = cluster_.GetMap();
   size_t object_count = 0;
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
+  for (const GroupId group : map.groups.GetIds()) {
     for (const auto& [key, object] : FindNewestCopy(cluster_, group).objects) {
       const ObjectRecord& record = object.stored.record;
       if (record.kind != EntryKind::kPut || !IsShown(key)) continue;

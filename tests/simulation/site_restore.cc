@@ -47,7 +47,7 @@ void SiteRestore::RestoreSnapshot() {
   cluster_.history.RewindTo(history_checkpoint_);
   cluster_.late_node = late_node_.GetNodeId();
   is_late_node_severed_ = true;
-  for (GroupId group = 0; group < cluster_.GetMap().groups.size(); ++group) cluster_.lost_groups.insert(group);
+  for (const GroupId group : cluster_.GetMap().groups.GetIds()) cluster_.lost_groups.insert(group);
   SeverLateNode(true);
 }
 

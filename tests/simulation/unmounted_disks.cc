@@ -24,7 +24,7 @@ void UnmountedDisks::ScheduleFault() {
 
 void UnmountedDisks::UnmountVoters() {
   Random& random = cluster_.environment.random;
-  VoterSet voters = cluster_.GetMap().groups[random.DrawIndex(cluster_.GetMap().groups.size())].voters;
+  VoterSet voters = cluster_.GetMap().groups[random.DrawElement(cluster_.GetMap().groups.GetIds())].voters;
   for (const size_t count = 1 + random.DrawIndex(voters.size()); voters.size() > count;) {
     voters.erase(voters.begin() + random.DrawIndex(voters.size()));
   }

@@ -16,7 +16,7 @@ std::vector<NodeId> ListMembers(const GroupRow& row) {
 std::vector<AffectedGroup> FindAffectedGroups(const ClusterMap& map, const std::vector<NodeId>& nodes) {
   const std::set<NodeId> node_set(nodes.begin(), nodes.end());
   std::vector<AffectedGroup> groups;
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
+  for (const GroupId group : map.groups.GetIds()) {
     std::vector<NodeId> members = ListMembers(map.groups[group]);
     if (std::ranges::any_of(members, [&](NodeId node) { return node_set.contains(node); })) {
       const GroupRow& row = map.groups[group];

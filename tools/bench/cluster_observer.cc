@@ -54,7 +54,7 @@ void ClusterObserver::StartRecording(Prober& prober, bool infer_faults) {
   const std::lock_guard lock(mutex_);
   prober_ = &prober;
   record_.node_count = std::ranges::count_if(map_.nodes, [](const NodeRecord& node) { return !node.address.empty(); });
-  record_.group_count = map_.groups.size();
+  record_.group_count = map_.groups.GetCount();
   record_.serial_steps = map_.settings.serial_steps;
   record_.faults_inferred = infer_faults;
   pollers_.push_back(StartPeriodicThread(kPollPause, [this] { PollHealth(); }));

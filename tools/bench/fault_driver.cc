@@ -162,10 +162,9 @@ bool FaultDriver::CanBecomeClean() const {
 }
 
 Status FaultDriver::RestoreQuorums() {
-  const std::vector<GroupRow> rows = observer_.CopyMap().groups;
+  const LeafTable rows = observer_.CopyMap().groups;
   bool has_quorums = HasMonitorQuorum() && state_.CountUnusable(Component::Kind::kGateway) == 0;
-  for (GroupId group = 0; group < rows.size(); ++group)
-    has_quorums &= !state_.IsExcused(group, ListMembers(rows[group]));
+  for (const GroupId group : rows.GetIds()) has_quorums &= !state_.IsExcused(group, ListMembers(rows[group]));
   if (layout_ == nullptr || has_quorums) return {};
   const Fault restart{.action = FaultAction::kRestart, .target = {FaultTarget::Kind::kAll}};
   state_ = {};

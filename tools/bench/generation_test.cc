@@ -60,12 +60,12 @@ TEST(PopulationTest, ChoosesOnlyLiveAndRecentKeys) {
 }
 
 TEST(KeySpaceTest, ProbeKeysAreDistinctAndInTheirGroup) {
-  const ClusterMap map{.groups = std::vector<GroupRow>(37)};
+  const ClusterMap map{.groups = LeafTable(std::vector<GroupRow>(37))};
   const KeySpace keys(5);
-  const std::vector<ProbeKeys> probe_keys = keys.FindProbeKeys(map);
+  const std::map<GroupId, ProbeKeys> probe_keys = keys.FindProbeKeys(map);
   std::set<std::string> names;
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
-    for (const uint32_t key : probe_keys[group]) {
+  for (const GroupId group : map.groups.GetIds()) {
+    for (const uint32_t key : probe_keys.at(group)) {
       EXPECT_EQ(map.GetGroupOfKey(keys.GetName(key)), group);
       EXPECT_TRUE(names.insert(keys.GetName(key)).second);
     }

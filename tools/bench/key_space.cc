@@ -25,15 +25,15 @@ GroupId KeySpace::GetGroup(const ClusterMap& map, uint32_t key) const {
   return map.GetGroupOfKey(native_prefix_ + GetName(key));
 }
 
-std::vector<ProbeKeys> KeySpace::FindProbeKeys(const ClusterMap& map) const {
-  std::vector<ProbeKeys> keys(map.groups.size());
-  std::vector<size_t> counts(keys.size());
-  size_t incomplete_count = keys.size();
+std::map<GroupId, ProbeKeys> KeySpace::FindProbeKeys(const ClusterMap& map) const {
+  std::map<GroupId, ProbeKeys> keys;
+  boost::unordered_flat_map<GroupId, size_t> counts;
+  size_t incomplete_count = map.groups.GetCount();
   for (uint32_t key = uint32_t{1} << 31; incomplete_count > 0; ++key) {
     const GroupId group = GetGroup(map, key);
-    if (counts[group] == keys[group].size()) continue;
+    if (counts[group] == std::tuple_size_v<ProbeKeys>) continue;
     keys[group][counts[group]++] = key;
-    if (counts[group] == keys[group].size()) --incomplete_count;
+    if (counts[group] == std::tuple_size_v<ProbeKeys>) --incomplete_count;
   }
   return keys;
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -41,7 +42,7 @@ class KeySpace {
   GroupId GetGroup(const ClusterMap& map, uint32_t key) const;
 
   // Returns the probe keys of each group of `map`.
-  std::vector<ProbeKeys> FindProbeKeys(const ClusterMap& map) const;
+  std::map<GroupId, ProbeKeys> FindProbeKeys(const ClusterMap& map) const;
 
  private:
   std::string prefix_;

@@ -21,8 +21,7 @@ Prober::Prober(LoadGenerator& generator, Forwarder forward, const ProbeSettings&
       forward_(std::move(forward)),
       settings_(settings),
       keys_(generator.GetKeys().FindProbeKeys(map)),
-      random_(seed),
-      groups_(map.groups.size()) {}
+      random_(seed) {}
 
 void Prober::ProbeFault(FaultRecord& fault) {
   const std::lock_guard lock(mutex_);

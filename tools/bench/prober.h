@@ -33,10 +33,10 @@ class Prober {
   LoadGenerator& generator_;
   const Forwarder forward_;
   const ProbeSettings settings_;
-  const std::vector<ProbeKeys> keys_;
+  std::map<GroupId, ProbeKeys> keys_;
   std::mutex mutex_;
   RandomEngine random_;
-  std::vector<GroupProbes> groups_;
+  std::map<GroupId, GroupProbes> groups_;
 };
 
 }  // namespace kaskade

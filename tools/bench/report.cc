@@ -173,7 +173,7 @@ uint64_t ComputeLagP99Ns(const RunRecord& record) {
 
 void AssignGroups(RunRecord& record) {
   const KeySpace keys(record.run_id, record.native_key_prefix);
-  const ClusterMap map{.groups = std::vector<GroupRow>(record.cluster.group_count)};
+  const ClusterMap map{.groups = LeafTable(std::vector<GroupRow>(record.cluster.group_count))};
   for (Sample& sample : record.samples) sample.group = keys.GetGroup(map, sample.operation.key);
 }
 

@@ -78,7 +78,7 @@ void ChangeOperation::Advance() {
   });
   if (state_->pending_group_count == 0) return Finish(ChangePage{std::move(changes_), /*is_current=*/true});
   const bool is_poll_due = IsDue(state_->next_poll_time);
-  const bool has_new_groups = state_->groups.size() != context_.map.groups.size();
+  const bool has_new_groups = state_->groups.size() != context_.map.groups.GetCount();
   if (changes_.size() >= state_->page_size || (is_poll_due && !changes_.empty()) || has_new_groups) {
     if (page_requests_.empty()) Finish(ChangePage{std::move(changes_)});
     return;
@@ -99,7 +99,7 @@ Status ChangeOperation::PrepareRound() {
   const ClusterMap& map = context_.map;
   ChangeStreamState& state = *state_;
   KASKADE_RETURN_IF_ERROR(CheckFeedVersion(context_));
-  if (state.groups.size() != map.groups.size()) {
+  if (state.groups.size() != map.groups.GetCount()) {
     const std::vector<GroupId> group_ids = ListGroupsInRange(map, {});
     std::vector<HashRange> ranges(group_ids.size());
     std::ranges::transform(group_ids, ranges.begin(), [&](GroupId group) { return GetGroupRange(map, group); });

@@ -121,7 +121,7 @@ TEST(FeedWatchTest, TakesALowerIncarnationOnlyFromTheReplyToALaterPoll) {
 TEST(HashRangeTest, RangesOfAnyCountPartitionTheGroups) {
   for (const size_t group_count : {1, 48, 1000, 80'000}) {
     ClusterMap map;
-    map.groups.resize(group_count);
+    map.groups = LeafTable(std::vector<GroupRow>(group_count));
     GroupId next_group = 0;
     for (size_t index = 0; index < 256; ++index) {
       for (const GroupId group : ListGroupsInRange(map, MakeEqualRange(index, 256))) ASSERT_EQ(group, next_group++);

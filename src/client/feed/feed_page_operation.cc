@@ -30,7 +30,7 @@ bool FeedPageOperation::HandleDisconnect(NodeId node) {
 }
 
 void FeedPageOperation::Advance() {
-  KASKADE_CHECK(GetQueriedGroup() < context_.map.groups.size());
+  KASKADE_CHECK(context_.map.groups.Contains(GetQueriedGroup()));
   if (!IsDue(next_send_time_)) return;
   if (attempt_count_ == 0) request_.tag = CreateTag();  // A late reply to any attempt is as good.
   if (attempt_count_ != 0) context_.map_cache.RequestRefresh();

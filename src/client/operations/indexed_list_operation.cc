@@ -169,15 +169,13 @@ void IndexedListOperation::HandleIndexPage(Source& source, IndexPage&& page) {
   tail_keys_.insert(std::move_iterator(page.tail_keys.begin()), std::move_iterator(page.tail_keys.end()));
   std::vector<GroupId> groups;
   for (const HashRange range : page.omitted_ranges) {
-    is_listed_directly_.resize(context_.map.groups.size());
     for (const GroupId group : ListGroupsInRange(context_.map, range)) {
-      if (!is_listed_directly_[group]) groups.push_back(group);
-      is_listed_directly_[group] = true;
+      if (direct_groups_.insert(group).second) groups.push_back(group);
     }
   }
   if (groups.empty()) return;
   KASKADE_COVER("client_lists_omitted_groups");
-  const uint32_t share = ComputeShare(static_cast<double>(groups.size()) / context_.map.groups.size());
+  const uint32_t share = ComputeShare(static_cast<double>(groups.size()) / context_.map.groups.GetCount());
   StartSource(sources_.emplace_back(Source{.share = delimiter_.empty() ? share : options_.limit,
                                            .cursor = options_.start_after,
                                            .groups = std::move(groups)}));

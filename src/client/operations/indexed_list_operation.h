@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <list>
 #include <memory>
 #include <set>
@@ -75,10 +76,10 @@ class IndexedListOperation final : public ClientOperation,
   const TimePoint start_time_ = context_.clock.now;
   Phase phase_ = Phase::kNew;
   std::list<Source> sources_;
-  std::vector<bool> is_listed_directly_;  // By group; empty while none is.
-  std::set<std::string> tail_keys_;       // Not yet read.
-  std::multiset<GroupId> read_groups_;    // Of the reads in flight.
-  std::vector<ObjectInfo> entries_;       // The lowest so far by name, at most the limit.
+  boost::unordered_flat_set<GroupId> direct_groups_;  // Those that are listed without an index server.
+  std::set<std::string> tail_keys_;                   // Not yet read.
+  std::multiset<GroupId> read_groups_;                // Of the reads in flight.
+  std::vector<ObjectInfo> entries_;                   // The lowest so far by name, at most the limit.
   bool truncated_ = false;
 };
 

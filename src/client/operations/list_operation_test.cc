@@ -12,9 +12,9 @@ namespace {
 class ListTest : public ClientFixture {
  protected:
   ListTest() {
-    map_.groups.clear();
+    map_.groups = {};
     for (NodeId group = 0; group < 60; ++group) {
-      GroupRow& row = map_.groups.emplace_back(MakeRow(kEpoch, group % 6));
+      GroupRow& row = map_.groups.AddRoot(MakeRow(kEpoch, group % 6));
       row.voters[group % 3] = row.primary;
     }
     for (int index = 0; index < 1000; ++index) keys_.insert(fmt::format("key{:04}", index));
@@ -166,9 +166,9 @@ class ManyGroupListTest : public ListTest {
   ManyGroupListTest() {
     map_.epoch = kFirstBallotEpoch;
     map_.nodes.resize(kNodeCount, map_.nodes.front());
-    map_.groups.clear();
+    map_.groups = {};
     for (NodeId group = 0; group < kNodeCount * kGroupsPerNode; ++group) {
-      GroupRow& row = map_.groups.emplace_back(MakeRow(map_.epoch, group % kNodeCount));
+      GroupRow& row = map_.groups.AddRoot(MakeRow(map_.epoch, group % kNodeCount));
       for (NodeId rank = 0; rank < 3; ++rank) row.voters[rank] = MakeMember((group + rank) % kNodeCount);
     }
     keys_ = {"a", "b"};

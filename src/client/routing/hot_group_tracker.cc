@@ -5,7 +5,6 @@
 namespace kaskade {
 
 bool HotGroupTracker::RecordRead(GroupId group) {
-  read_counters_.resize(map_.groups.size());
   const auto window = static_cast<uint32_t>(read_count_++ / options_.hot_group_window);
   ReadCounter& counter = read_counters_[group];
   if (counter.window != window) {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <vector>
 
 #include "client/core_options.h"
 #include "map/cluster_map.h"
@@ -19,7 +19,8 @@ class HotGroupTracker {
   bool RecordRead(GroupId group);
   // Whether a recent RecordReplicaMiss still applies to `group`.
   bool NeedsPrimary(GroupId group) const {
-    return group < read_counters_.size() && read_counters_[group].primary_read_count > 0;
+    const auto counter = read_counters_.find(group);
+    return counter != read_counters_.end() && counter->second.primary_read_count > 0;
   }
   // Records that a replica could not serve a read of the hot `group`, as happens while its key is being written. The
   // next reads of the group then go to the primary.
@@ -36,7 +37,7 @@ class HotGroupTracker {
   const ClientCoreOptions& options_;
   const ClusterMap& map_;
   uint64_t read_count_ = 0;
-  std::vector<ReadCounter> read_counters_;
+  boost::unordered_flat_map<GroupId, ReadCounter> read_counters_;
 };
 
 }  // namespace kaskade

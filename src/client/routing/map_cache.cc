@@ -68,7 +68,7 @@ void MapCache::ApplyDelta(MapDelta& delta, bool is_correction) {
   if (is_correction && delta.epoch != 0 && IsValidDelta(map_, delta)) map_.epoch = 0;
   if (delta.epoch <= map_.epoch || (delta.base_epoch != 0 && delta.base_epoch != map_.epoch)) return;
   for (RowChange& change : delta.rows) {
-    if (change.group >= map_.groups.size()) continue;
+    if (!map_.groups.Contains(change.group)) continue;
     const Epoch added_epoch = FindAddedEpoch(change.row, map_.groups[change.group]);
     unconfirmed_epochs_.erase(change.group);
     if (added_epoch != 0 && is_correction) continue;
@@ -91,7 +91,7 @@ void MapCache::ApplyDelta(MapDelta& delta, bool is_correction) {
 
 void MapCache::RecordRenewedGroups(const MapDelta& delta) {
   for (const RowChange& change : delta.rows) {
-    if (change.group < map_.groups.size() && AddsToRow(map_.groups[change.group], change.row)) {
+    if (map_.groups.Contains(change.group) && AddsToRow(map_.groups[change.group], change.row)) {
       renewed_groups_.push_back(change.group);
     }
   }
@@ -106,7 +106,7 @@ void MapCache::RecordRenewedGroups(const MapDelta& delta) {
   }
   if (has_come_up.empty()) return;
   const auto is_renewed = [&](Member voter) { return voter.node < has_come_up.size() && has_come_up[voter.node]; };
-  for (GroupId group = 0; group < map_.groups.size(); ++group) {
+  for (const GroupId group : map_.groups.GetIds()) {
     if (std::ranges::any_of(map_.groups[group].voters, is_renewed)) renewed_groups_.push_back(group);
   }
 }
@@ -114,7 +114,7 @@ void MapCache::RecordRenewedGroups(const MapDelta& delta) {
 std::vector<GroupId> MapCache::TakeRenewedGroups() {
   const auto is_suspect = [&](Member voter) { return health_.IsSuspect(voter.node); };
   std::erase_if(renewed_groups_, [&](GroupId group) {
-    return group >= map_.groups.size() || std::ranges::any_of(map_.groups[group].voters, is_suspect);
+    return !map_.groups.Contains(group) || std::ranges::any_of(map_.groups[group].voters, is_suspect);
   });
   return std::exchange(renewed_groups_, {});
 }
@@ -132,10 +132,12 @@ void MapCache::HandleDisconnect(PeerId peer, const Status& cause) {
 }
 
 void MapCache::LearnRow(GroupId group, const GroupRow& row) {
-  if (group >= map_.groups.size() || !AddsToRow(map_.groups[group], row)) return;
+  if (!map_.groups.Contains(group) || !AddsToRow(map_.groups[group], row)) return;
   KASKADE_COVER("client_learns_row_from_reply");
   if (const Epoch epoch = FindAddedEpoch(map_.groups[group], row); epoch != 0) unconfirmed_epochs_[group] = epoch;
-  MergeRow(map_.groups[group], row);
+  RowChange merged{group, map_.groups[group]};
+  MergeRow(merged.row, row);
+  map_.groups.SetRows({&merged, 1});
   changed_ = true;
 }
 

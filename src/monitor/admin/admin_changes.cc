@@ -85,7 +85,7 @@ Status DeclareLost(EpochBuilder& builder, const std::vector<Member>& lost,
     if (builder.IsLive(member)) return MakeError(StatusCode::kConditionFailed, "node {} is up", member.node);
     GiveUpStore(builder, member.node);
   }
-  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+  for (const GroupId group : builder.GetGroupIds()) {
     const GroupRow& row = builder.GetRow(group);
     const auto plan = plans.find(group);
     const bool lacks_history = plan != plans.end() && (plan->second.lacks_history || builder.HasLostLineageSource(row));

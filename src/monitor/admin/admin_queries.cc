@@ -262,7 +262,7 @@ json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epo
   const ClusterMap& map = view.GetMap();
   ClusterHealth health = SummarizeHealth(view);
   std::vector<GroupId> first_unavailable_groups;
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
+  for (const GroupId group : map.groups.GetIds()) {
     if (view.reports.GetGroupState(group) != GroupState::kPeering) continue;
     if (IsInLaterHandoff(view, group, confirmed_epoch)) {
       ++health.serving_group_count;
@@ -311,8 +311,8 @@ json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epo
   result["first_unavailable_groups"] = first_unavailable_groups;
   result["incomplete_group_count"] = view.reports.CountGroups().incomplete;
   json& incomplete = result["first_incomplete_groups"] = json::array();
-  for (GroupId group = 0; group < map.groups.size() && incomplete.size() < kMaxListedIds; ++group) {
-    if (view.reports.MayLackObjects(group)) incomplete.push_back(group);
+  for (const GroupId group : map.groups.GetIds()) {
+    if (incomplete.size() < kMaxListedIds && view.reports.MayLackObjects(group)) incomplete.push_back(group);
   }
   result["nodes"] = DescribeNodes(view);
   return result;
@@ -354,7 +354,7 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
   const std::set<NodeId> stopped(nodes.begin(), nodes.end());
   const bool is_any_up = std::ranges::any_of(nodes, [&](NodeId node) { return map.GetNode(node).up; });
   std::vector<GroupId> blocking_groups;
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
+  for (const GroupId group : map.groups.GetIds()) {
     const GroupRow& row = map.groups[group];
     const auto is_stopped = [&](Member member) { return stopped.contains(member.node) && map.GetNode(member.node).up; };
     const bool may_need_former_member = is_any_up && MayNeedFormerMember(view.reports, group);
@@ -385,7 +385,7 @@ Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& no
                      count);
   }
   std::vector<GroupId> groups;
-  for (GroupId group = 0; group < view.GetMap().groups.size(); ++group) {
+  for (const GroupId group : view.GetMap().groups.GetIds()) {
     if (MayNeedFormerMember(view.reports, group)) groups.push_back(group);
   }
   if (groups.empty()) return {};
@@ -399,7 +399,7 @@ Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& 
   const ClusterMap& map = state.map;
   const std::set<NodeId> destroyed(nodes.begin(), nodes.end());
   std::vector<GroupId> blocking_groups;
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
+  for (const GroupId group : map.groups.GetIds()) {
     const std::vector<NodeId> members = ListMemberNodes(map.groups[group]);
     if (std::ranges::any_of(members, [&](NodeId node) { return destroyed.contains(node); })) {
       blocking_groups.push_back(group);
@@ -409,6 +409,16 @@ Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& 
   return MakeError(StatusCode::kConditionFailed,
                    "{} groups still use these nodes; drain them and wait until the cluster is clean: {}",
                    blocking_groups.size(), FormatFirstIds(blocking_groups));
+}
+
+Result<GroupId> FindLeaf(const ClusterMap& map, uint64_t group) {
+  const auto id = static_cast<GroupId>(std::min<uint64_t>(group, UINT32_MAX));
+  if (map.groups.Contains(id)) return id;
+  if (map.groups.IsRetired(id)) {
+    return MakeError(StatusCode::kNotFound, "group {} has been split into groups {}", group,
+                     FormatFirstIds(map.groups.ListLeaves(id)));
+  }
+  return MakeError(StatusCode::kNotFound, "group {} is not one of the {} groups", group, map.groups.GetCount());
 }
 
 }  // namespace kaskade

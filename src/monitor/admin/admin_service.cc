@@ -151,11 +151,8 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
   if (request.contains("confirmed_epoch")) confirmed_epoch = request.at("confirmed_epoch").get<Epoch>();
   if (command == "status") return send_report(DescribeCluster(view_, confirmed_epoch));
   if (command == "explain") {
-    const uint64_t group = request.at("group");
-    const size_t group_count = view_.GetMap().groups.size();
-    if (group < group_count) return send_report(ExplainGroup(view_, static_cast<GroupId>(group), confirmed_epoch));
-    return SendReply(caller,
-                     MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
+    const Result<GroupId> group = FindLeaf(view_.GetMap(), request.at("group"));
+    return group.ok() ? send_report(ExplainGroup(view_, *group, confirmed_epoch)) : SendReply(caller, group.status());
   }
   Change change = ParseChange(command, request);
   Query query = ParseQuery(command, request);

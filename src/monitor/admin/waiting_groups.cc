@@ -9,7 +9,7 @@ namespace kaskade {
 void WaitingGroupTable::HandleReport(NodeId sender, const WaitReport& report) {
   std::erase_if(waits_, [&](const auto& entry) { return entry.second.reporter == sender; });
   for (const AwaitedNodes& awaited : report.groups) {
-    if (awaited.group >= map_.groups.size() || map_.groups[awaited.group].primary.node != sender) continue;
+    if (!map_.groups.Contains(awaited.group) || map_.groups[awaited.group].primary.node != sender) continue;
     waits_[awaited.group] = {sender, report.map_epoch, awaited};
   }
 }

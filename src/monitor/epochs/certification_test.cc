@@ -413,7 +413,7 @@ TEST_F(LargeCertificationTest, EpochsSendDeltasAndOneSyncEach) {
 TEST_F(LargeCertificationTest, WitnessesKeepABoundedLog) {
   for (int step = 0; step < 30; ++step) {
     cluster_.GetMonitor(0).SubmitEdit([](EpochBuilder& builder) {
-      for (GroupId group = 0; group < builder.GetGroupCount(); ++group) builder.EditRow(group);
+      for (const GroupId group : builder.GetGroupIds()) builder.EditRow(group);
       return Status();
     });
     cluster_.RunFor(300ms);

@@ -9,8 +9,7 @@ EpochBuilder::EpochBuilder(const MonitorState& base, Epoch epoch)
     : base_(base),
       next_{.epoch = epoch, .settings = base.map.settings, .nodes = base.map.nodes},
       ledgers_(base.ledgers),
-      witnesses_(base.witnesses),
-      edited_rows_(base.map.groups.size()) {}
+      witnesses_(base.witnesses) {}
 
 void EpochBuilder::AddNode(NodeId node) {
   if (node < next_.nodes.size()) return;
@@ -19,10 +18,23 @@ void EpochBuilder::AddNode(NodeId node) {
 }
 
 GroupRow& EpochBuilder::EditRow(GroupId group) {
-  if (group == edited_rows_.size()) edited_rows_.push_back(&row_storage_.emplace_back());
-  if (!IsRowEdited(group)) edited_rows_[group] = &row_storage_.emplace_back(base_.map.groups[group]);
-  edited_rows_[group]->version = RowVersion(GetEpoch());
-  return *edited_rows_[group];
+  GroupRow& row = edited_rows_.try_emplace(group, GetRow(group)).first->second;
+  row.version = RowVersion(GetEpoch());
+  return row;
+}
+
+GroupId EpochBuilder::AddRootGroup() {
+  KASKADE_CHECK(base_.map.groups.empty());
+  const GroupId group = added_roots_.emplace_back(added_roots_.size());
+  edited_rows_[group].version = RowVersion(GetEpoch());
+  return group;
+}
+
+void EpochBuilder::SplitGroup(GroupId group) {
+  KASKADE_CHECK(next_.HasVersion(ClusterVersion::kUpgradedClients));
+  EditRow(group);
+  split_groups_.insert(group);
+  next_.settings.SetRootGroupCount(base_.map.groups.GetTree().root_count);
 }
 
 void EpochBuilder::StartTerm(GroupId group, Member primary) {
@@ -32,7 +44,7 @@ void EpochBuilder::StartTerm(GroupId group, Member primary) {
 }
 
 bool EpochBuilder::HasChanges() const {
-  return !row_storage_.empty() || witnesses_ != base_.witnesses || next_.nodes != base_.map.nodes ||
+  return !edited_rows_.empty() || witnesses_ != base_.witnesses || next_.nodes != base_.map.nodes ||
          ledgers_ != base_.ledgers || next_.settings != base_.map.settings;
 }
 
@@ -43,13 +55,17 @@ EpochRecord EpochBuilder::MakeRecord() const {
     if (next_.nodes[node] != base_.map.GetNode(node)) record.delta.nodes.push_back({node, next_.nodes[node]});
     if (ledgers_[node] != base_.GetLedger(node)) record.ledgers.push_back({node, ledgers_[node]});
   }
-  for (GroupId group = 0; group < edited_rows_.size(); ++group) {
-    if (!IsRowEdited(group)) continue;
-    const GroupRow& row = *edited_rows_[group];
+  for (const auto& [group, row] : edited_rows_) {
     KASKADE_CHECK(row.voters.size() >= 2 && Contains(row.voters, row.primary));
     KASKADE_CHECK(row.targets.size() == kReplicaCount);
-    record.delta.rows.push_back({group, row});
+    if (IsSplit(group)) {
+      const auto children = MakeChildRows(base_.map.groups.GetTree(), group, row, GetEpoch());
+      record.delta.rows.insert(record.delta.rows.end(), children.begin(), children.end());
+    } else {
+      record.delta.rows.push_back({group, row});
+    }
   }
+  std::ranges::sort(record.delta.rows, {}, &RowChange::group);
   if (!witnesses_.nodes.empty()) record.format = kEpochFormat;
   if (witnesses_ != base_.witnesses) record.witnesses = witnesses_;
   return record;

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <deque>
+#include <boost/unordered_map.hpp>
+#include <set>
 #include <vector>
 
 #include "map/ballot.h"
@@ -38,13 +39,23 @@ class EpochBuilder {
   NodeRecord& EditNode(NodeId node) { return next_.nodes.at(node); }
   NodeLedger& EditLedger(NodeId node) { return ledgers_.at(node); }
 
-  size_t GetGroupCount() const { return edited_rows_.size(); }
-  bool IsRowEdited(GroupId group) const { return edited_rows_[group] != nullptr; }
-  const GroupRow& GetRow(GroupId group) const {
-    return IsRowEdited(group) ? *edited_rows_[group] : base_.map.groups[group];
+  // In ascending order. It has the groups that this epoch splits, and not their children.
+  const std::vector<GroupId>& GetGroupIds() const {
+    return added_roots_.empty() ? base_.map.groups.GetIds() : added_roots_;
   }
-  // Raises the row's version. A `group` equal to GetGroupCount adds a row.
+  size_t GetGroupCount() const { return GetGroupIds().size(); }
+  bool IsRowEdited(GroupId group) const { return edited_rows_.contains(group); }
+  const GroupRow& GetRow(GroupId group) const {
+    const auto edited = edited_rows_.find(group);
+    return edited != edited_rows_.end() ? edited->second : base_.map.groups[group];
+  }
+  // Raises the row's version.
   GroupRow& EditRow(GroupId group);
+  // Adds a group with an empty row. Requires: the base has no groups.
+  GroupId AddRootGroup();
+  // Rule S1: both children get the row that `group` has when the record is made. Requires: cluster version 3.
+  void SplitGroup(GroupId group);
+  bool IsSplit(GroupId group) const { return split_groups_.contains(group); }
   void StartTerm(GroupId group, Member primary);
 
   void SetWitnesses(WitnessSet witnesses) { witnesses_ = std::move(witnesses); }
@@ -57,8 +68,9 @@ class EpochBuilder {
   ClusterMap next_;  // Without groups.
   std::vector<NodeLedger> ledgers_;
   WitnessSet witnesses_;
-  std::deque<GroupRow> row_storage_;
-  std::vector<GroupRow*> edited_rows_;
+  boost::unordered_map<GroupId, GroupRow> edited_rows_;
+  std::vector<GroupId> added_roots_;
+  std::set<GroupId> split_groups_;
 };
 
 }  // namespace kaskade

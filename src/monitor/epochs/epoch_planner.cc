@@ -42,7 +42,7 @@ void EpochPlanner::HandleStatus(NodeId node) {
 
 void EpochPlanner::HandleDelta(const MapDelta& delta) {
   node_policy_.HandleMapChange(state_.map);
-  row_changes_.HandleDelta(delta);
+  row_changes_.HandleMapChange();
   term_requests_.HandleMapChange();
   for (const NodeChange& change : delta.nodes) returning_nodes_.erase(change.node);
   admitted_boots_.clear();

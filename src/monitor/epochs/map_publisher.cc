@@ -158,7 +158,7 @@ Epoch MapPublisher::GetSettledEpoch() const {
 }
 
 std::optional<MapPublisher::DeltaIterator> MapPublisher::FindFirstDelta(Epoch known_epoch) const {
-  const size_t snapshot_rows = map_.groups.size() + map_.nodes.size();
+  const size_t snapshot_rows = map_.groups.GetCount() + map_.nodes.size();
   size_t row_count = 0;
   for (auto retained = deltas_.end(); known_epoch != 0 && retained != deltas_.begin();) {
     --retained;
@@ -171,7 +171,7 @@ std::optional<MapPublisher::DeltaIterator> MapPublisher::FindFirstDelta(Epoch kn
 
 size_t MapPublisher::CountUpdateRows(Epoch known_epoch) const {
   const std::optional<DeltaIterator> first = FindFirstDelta(known_epoch);
-  if (!first) return map_.groups.size() + map_.nodes.size();
+  if (!first) return map_.groups.GetCount() + map_.nodes.size();
   size_t row_count = 0;
   for (auto retained = *first; retained != deltas_.end(); ++retained) row_count += retained->row_count;
   return row_count;

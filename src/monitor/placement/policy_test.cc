@@ -51,7 +51,7 @@ TEST_F(PolicyWithoutTakeoversTest, FailsOverARackAtOnceToTheNextVoters) {
   for (const NodeId node : {0, 4, 8}) cluster_.KillNode(node);
   cluster_.RunFor(2 * (MonitorTestCluster::kStoreDelay + 2ms) + 5ms);
   EXPECT_LE(map_.epoch, GetFollowingEpoch(GetFollowingEpoch(before.epoch)));
-  for (GroupId group = 0; group < map_.groups.size(); ++group) {
+  for (const GroupId group : map_.groups.GetIds()) {
     const GroupRow& old_row = before.groups[group];
     EXPECT_EQ(map_.groups[group].primary, old_row.voters[old_row.primary.node % 4 == 0 ? 1 : 0]);
     EXPECT_EQ(map_.groups[group].term > old_row.term, old_row.primary.node % 4 == 0);
@@ -97,7 +97,7 @@ TEST_F(PolicyTest, ARestartOfTheMonitorsRevivesNoForgottenFlaps) {
 TEST_F(PolicyTest, AFlappingNodeCausesOnePeeringAndLaterGetsItsPrimariesBack) {
   cluster_.KillNode(0);
   cluster_.RunFor(3 * cluster_.options.ratification_delay);
-  const std::vector<GroupRow> rows = map_.groups;
+  const LeafTable rows = map_.groups;
   for (int flap = 0; flap < 3; ++flap) {
     cluster_.StartNode(0);
     cluster_.RunFor(19s);
@@ -243,7 +243,7 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
   for (const NodeId node : lost) cluster_.KillNode(node);
   cluster_.RunFor(1s);
   EXPECT_EQ(cluster_.CallMonitor(request).code, StatusCode::kConditionFailed);
-  for (GroupId group = 0; group < map_.groups.size(); ++group) {
+  for (const GroupId group : map_.groups.GetIds()) {
     const GroupRow& planned = map_.groups[group];
     request["groups"].push_back({{"group", group},
                                  {"row_version", planned.version.value()},
@@ -257,7 +257,7 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
   ASSERT_EQ(cluster_.CallMonitor(request).code, StatusCode::kOk);
   EXPECT_EQ(map_.nodes[lost[0]].generation, 2);
   EXPECT_EQ(GetRow().lineage_source, row.voters[2]);
-  for (GroupId group = 0; group < map_.groups.size(); ++group) {
+  for (const GroupId group : map_.groups.GetIds()) {
     const GroupRow& restarted = map_.groups[group];
     ASSERT_EQ(restarted.lineage != 0, !map_.CanEverPeer(before.groups[group]));
     if (restarted.lineage == 0) continue;
@@ -273,7 +273,7 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
   cluster_.KillNode(first_restart.lineage_source.node);
   cluster_.RunFor(1s);
   request.update({{"epoch", map_.epoch}, {"nodes", {first_restart.lineage_source.node}}, {"groups", json::array()}});
-  for (GroupId group = 0; group < map_.groups.size(); ++group) {
+  for (const GroupId group : map_.groups.GetIds()) {
     request["groups"].push_back({{"group", group},
                                  {"row_version", map_.groups[group].version.value()},
                                  {"survivors", json::array()},
@@ -318,7 +318,7 @@ TEST_F(PolicyTest, GroupsThatRefusePutsAreNotReportedAsClean) {
   for (ScriptedNode& node : cluster_.nodes) node.status.space = SpaceState::kFull;
   cluster_.RunFor(2s);
   const json status = json::parse(cluster_.CallMonitor({{"command", "status"}}).json);
-  EXPECT_EQ(status.at("full_group_count"), map_.groups.size());
+  EXPECT_EQ(status.at("full_group_count"), map_.groups.GetCount());
   EXPECT_EQ(status.at("clean"), false);
 }
 

@@ -139,7 +139,7 @@ Member FindBestVoter(const EpochBuilder& builder, const ReportTable& reports, Gr
 
 void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
   const bool peers_on_every_change = (builder.GetSettings().serial_steps & kPeerOnEveryChange) != 0;
-  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+  for (const GroupId group : builder.GetGroupIds()) {
     const GroupRow& row = builder.GetRow(group);
     const NodeRecord& primary = builder.GetNode(row.primary.node);
     const bool has_lost_term = !IsTermSinceBoot(row.term, primary.incarnation) && !KASKADE_PLANTED_BUG("resume_term");
@@ -163,7 +163,8 @@ void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports, const M
 void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
   if (!AllowsBallots(builder.GetEpoch())) return;
   size_t count = 0;
-  for (GroupId group = 0; group < builder.GetGroupCount() && count < options.ratifications_per_epoch; ++group) {
+  for (const GroupId group : builder.GetGroupIds()) {
+    if (count >= options.ratifications_per_epoch) break;
     const Term term = builder.GetRow(group).term;
     const bool has_fewer_ballots = GetEpochStride(term.value()) < GetEpochStride(builder.GetEpoch());
     const bool is_due = has_fewer_ballots || reports.GetBallotAge(group) >= options.ratification_delay;
@@ -178,7 +179,7 @@ void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const Moni
 
 void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
   std::vector<size_t> handoff_counts(builder.GetNodes().size());
-  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+  for (const GroupId group : builder.GetGroupIds()) {
     const GroupRow& row = builder.GetRow(group);
     if (row.primary.node == row.targets[0] || builder.IsRowEdited(group) || builder.CountLiveVoters(row) < 2) continue;
     if (reports.GetBallotAge(group)) continue;

@@ -42,7 +42,7 @@ void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool m
   std::vector<std::pair<GroupId, NodeId>> vacancies;  // With the evicted target.
   std::vector<uint32_t> stand_in_counts(nodes.size());
   const std::set<std::string_view> receiving_racks = ListReceivingRacks(builder);
-  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+  for (const GroupId group : builder.GetGroupIds()) {
     const GroupRow& row = builder.GetRow(group);
     const auto evicted =
         std::ranges::find_if(row.targets, [&](NodeId target) { return builder.GetNode(target).evicted; });

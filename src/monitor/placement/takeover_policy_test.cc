@@ -78,7 +78,7 @@ TEST_F(TakeoverPolicyTest, RatifiesABallotAndHandsBackAfterAGrowingProbation) {
   for (const int factor : {1, 2}) {
     const Member winner = WinBallot();
     cluster_.RunFor(cluster_.options.ratification_delay / 2);
-    EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, map_.groups.size());
+    EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, map_.groups.GetCount());
     EXPECT_EQ(GetRow().primary, preferred);
     cluster_.RunFor(factor * cluster_.options.displacement_probation - 1s);
     EXPECT_EQ(GetRow().primary, winner);

@@ -94,7 +94,7 @@ void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options) {
   if (node_count < std::max<size_t>(options.initial_node_count, kReplicaCount)) return;
   for (TargetSet targets : PlaceGroups(nodes, options.group_count, options.placement_seed.value_or(options.seed))) {
     std::ranges::rotate(targets, std::ranges::find(targets, options.initial_primary));
-    const auto group = static_cast<GroupId>(builder.GetGroupCount());
+    const GroupId group = builder.AddRootGroup();
     GroupRow& row = builder.EditRow(group);
     row.targets = targets;
     for (const NodeId target : targets) row.voters.push_back(builder.GetMember(target));
@@ -105,14 +105,14 @@ void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options) {
 bool RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
   std::vector<PlacementGroup> groups;
   groups.reserve(builder.GetGroupCount());
-  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+  for (const GroupId group : builder.GetGroupIds()) {
     const GroupRow& row = builder.GetRow(group);
     groups.push_back({row.targets, builder.AreTargetsLiveVoters(row), ListFormerHolders(builder, row)});
   }
   const uint64_t seed = options.placement_seed.value_or(options.seed + builder.GetEpoch());
   const std::vector<GroupId> changed =
       RebalanceGroups(DescribeNodes(builder, reports, options), groups, options.retargets_per_epoch, seed);
-  for (const GroupId group : changed) builder.EditRow(group).targets = groups[group].targets;
+  for (const size_t index : changed) builder.EditRow(builder.GetGroupIds()[index]).targets = groups[index].targets;
   return !changed.empty();
 }
 
@@ -151,7 +151,7 @@ bool HasRackForSubstitute(const EpochBuilder& builder, const GroupRow& row, Node
 
 void RetargetLoneVoters(EpochBuilder& builder, const std::function<bool(NodeId)>& may_replace_voter) {
   const std::set<std::string_view> receiving_racks = ListReceivingRacks(builder);
-  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+  for (const GroupId group : builder.GetGroupIds()) {
     const GroupRow& row = builder.GetRow(group);
     if (!HasLoneVoter(builder, row) || !may_replace_voter(row.voters[row.voters[0] == row.primary ? 1 : 0].node))
       continue;

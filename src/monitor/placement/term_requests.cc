@@ -7,8 +7,8 @@
 namespace kaskade {
 
 bool TermRequestQueue::IsCurrent(const TermRequest& request) const {
-  const std::vector<GroupRow>& rows = map_.groups;
-  return request.group < rows.size() && RemoveBallot(request.term) == rows[request.group].term;
+  const GroupRow* row = map_.groups.Find(request.group);
+  return row != nullptr && RemoveBallot(request.term) == row->term;
 }
 
 void TermRequestQueue::AddRequest(NodeId sender, const TermRequest& request) {

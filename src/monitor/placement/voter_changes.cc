@@ -48,7 +48,7 @@ void SetVoters(GroupRow& row, const VoterSet& voters) {
 void KeepFormerLearners(EpochBuilder& builder) {
   if (KASKADE_PLANTED_BUG("drop_former_learner")) return;
   const ClusterMap& base = builder.GetBase().map;
-  for (GroupId group = 0; group < base.groups.size(); ++group) {
+  for (const GroupId group : base.groups.GetIds()) {
     if (!builder.IsRowEdited(group)) continue;
     const auto keep = [&](NodeId node) {
       if (node == kNoNode || NamesNode(builder.GetRow(group), node) || builder.GetLedger(node).store_id == 0) return;
@@ -60,7 +60,7 @@ void KeepFormerLearners(EpochBuilder& builder) {
 }
 
 void RowChangeQueue::AddRequest(NodeId sender, const RowChangeRequest& request) {
-  if (request.group >= map_.groups.size()) return;
+  if (!map_.groups.Contains(request.group)) return;
   const GroupRow& row = map_.groups[request.group];
   if (request.row_version == row.version && row.primary.node == sender) {
     requests_[request.group] = request;
@@ -71,11 +71,12 @@ void RowChangeQueue::AddRequest(NodeId sender, const RowChangeRequest& request) 
   }
 }
 
-void RowChangeQueue::HandleDelta(const MapDelta& delta) {
-  for (const RowChange& change : delta.rows) {
-    const auto request = requests_.find(change.group);
-    if (request != requests_.end() && request->second.row_version != change.row.version) requests_.erase(request);
-  }
+void RowChangeQueue::HandleMapChange() {
+  // Rule S2: this also drops the requests for retired groups.
+  std::erase_if(requests_, [&](const auto& entry) {
+    const GroupRow* row = map_.groups.Find(entry.first);
+    return row == nullptr || row->version != entry.second.row_version;
+  });
 }
 
 void RowChangeQueue::ApplyRequests(EpochBuilder& builder) const {

@@ -27,7 +27,7 @@ class RowChangeQueue {
   // Keeps `request` if it names the current row version and `sender` is that row's primary.
   void AddRequest(NodeId sender, const RowChangeRequest& request);
   // Call after `delta` is applied to the map.
-  void HandleDelta(const MapDelta& delta);
+  void HandleMapChange();
   bool IsEmpty() const { return requests_.empty(); }
   // Whether a group without a live quorum has sent a request since the last call. Its writes wait for the change.
   bool TakeUrgency() { return std::exchange(has_urgent_request_, false); }

@@ -61,7 +61,7 @@ uint64_t GetBulkReplyTag(const Message& message) {
 std::vector<GroupId> ListBootGroups(const ClusterMap& map, NodeId node, const std::vector<StoredGroup>& stored_groups) {
   std::vector<GroupId> group_ids(stored_groups.size());
   std::ranges::transform(stored_groups, group_ids.begin(), &StoredGroup::group);
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
+  for (const GroupId group : map.groups.GetIds()) {
     if (NamesNode(map.groups[group], node)) group_ids.push_back(group);
   }
   return group_ids;
@@ -83,14 +83,14 @@ class DataServiceImpl final : public DataService, private GroupHost {
     disk_trust.Start(ListBootGroups(map, self.node, recovered_groups));
     for (StoredGroup& stored : recovered_groups) {
       // A map without this group cannot say that its data may go.
-      if (stored.group >= map.groups.size()) {
+      if (!map.groups.Contains(stored.group)) {
         unmapped_groups_.push_back(std::move(stored));
       } else {
         const GroupRow& row = map.groups[stored.group];
         groups_.Add(std::move(stored), row);
       }
     }
-    for (GroupId group = 0; group < map.groups.size(); ++group) ApplyMapRow(group);
+    for (const GroupId group : map.groups.GetIds()) ApplyMapRow(group);
   }
 
   void HandleMapDelta(const MapDelta& delta) override {
@@ -498,7 +498,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
   void HandleGroupMessage(PeerId sender, const GroupHeader& header, Message& message) {
-    if (sender != MakeNodePeer(header.sender.node) || header.group >= context_.map.groups.size()) return;
+    if (sender != MakeNodePeer(header.sender.node) || !context_.map.groups.Contains(header.group)) return;
     if (header.receiver_incarnation != context_.incarnation) return;
     Group* group = groups_.Find(header.group);
     const GroupRow& known_row = group != nullptr ? group->row() : context_.map.groups[header.group];

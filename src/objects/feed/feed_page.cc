@@ -8,7 +8,7 @@ namespace kaskade {
 bool IsFeedEligible(const Group& group) {
   const Replica& replica = group.replica();
   return (group.MayAnswerReads() || KASKADE_PLANTED_BUG("feed_counts_ineligible_voter")) && replica.HasHistory() &&
-         replica.group < replica.context.map.groups.size();
+         replica.context.map.groups.Contains(replica.group);
 }
 
 FeedPage MakeEmptyPage(const Replica& replica) {

@@ -109,7 +109,7 @@ FeedPollReply FeedPollServer::MakeReply(PeerId consumer, const FeedPollRequest& 
   const auto is_hidden = [&](const auto& item) { return !MayAccessKey(consumer, context_.map, item.key); };
   for (size_t index = 0; index < changes_.size(); ++index) {
     const auto [group, sequence] = changes_[index];
-    if (sequence <= known_sequence || group >= context_.map.groups.size() ||
+    if (sequence <= known_sequence || !context_.map.groups.Contains(group) ||
         !IsGroupInRange(context_.map, group, request.range)) {
       continue;
     }

@@ -61,7 +61,7 @@ void ListingServer::HandleRequest(PeerId client, ListRequest&& request, std::str
     context_.network.Send(client, ListReply{{request.tag, code, context_.map.epoch}});
   };
   // This node's map may be from before the placement of the groups.
-  if (request.groups.size() > context_.map.groups.size()) return refuse(ReplyCode::kNotServing);
+  if (request.groups.size() > context_.map.groups.GetCount()) return refuse(ReplyCode::kNotServing);
   std::ranges::sort(request.groups);
   if (std::ranges::adjacent_find(request.groups) != request.groups.end()) return refuse(ReplyCode::kInvalid);
   // This precedes the queue, which hung reads can stop, so that a client learns of a takeover in any case.

@@ -68,7 +68,7 @@ const std::string* FindNeededKey(const WriteRequest& request, size_t index) {
 template <typename Reply, typename Request>
 void RequestRouter::HandleRequest(PeerId client, Request& request) {
   const GroupId group = request.header.group;
-  if (group >= context_.map.groups.size()) return Refuse<Reply>(client, request.header, ReplyCode::kNotServing);
+  if (!context_.map.groups.Contains(group)) return Refuse<Reply>(client, request.header, ReplyCode::kNotServing);
   if (const ReplyCode code = CheckRequest(request, context_); code != ReplyCode::kOk) {
     return Refuse<Reply>(client, request.header, code);
   }

@@ -21,7 +21,7 @@ class EchoNetwork final : public Network {
   EchoNetwork() {
     map.nodes.assign(kNodeCount, {.address = "127.0.0.1:1", .generation = 1, .up = true});
     for (GroupId group = 0; group < kGroupCount; ++group) {
-      GroupRow& row = map.groups.emplace_back(GroupRow{.version = 1, .term = 1, .primary = {group % kNodeCount, 1}});
+      GroupRow& row = map.groups.AddRoot(GroupRow{.version = 1, .term = 1, .primary = {group % kNodeCount, 1}});
       for (const NodeId step : {0, 1, 2}) row.voters.push_back({(group + step) % kNodeCount, 1});
     }
   }

@@ -98,7 +98,7 @@ class LivenessTestCluster {
 
   // Makes every node a voter of a group that rule T cannot restore.
   void AddTwoVoterGroups() {
-    for (NodeId node = 1; node < map.nodes.size(); ++node) map.groups.push_back({.voters = {{node - 1, 1}, {node, 1}}});
+    for (NodeId node = 1; node < map.nodes.size(); ++node) map.groups.AddRoot({.voters = {{node - 1, 1}, {node, 1}}});
     PublishMap();
   }
 

@@ -35,7 +35,7 @@ class FuzzedMonitors {
   void RunAction(NodeId node) {
     const ScriptedNode& scripted = cluster_.nodes[node];
     const PeerId peer = MakeNodePeer(node);
-    const auto group = static_cast<GroupId>(node % GetMap().groups.size());
+    const auto group = static_cast<GroupId>(node % GetMap().groups.GetCount());
     const GroupRow row = GetMap().groups[group];
     NodeStatus status = scripted.status;
     status.map_epoch = scripted.map_epoch;

@@ -296,7 +296,7 @@ class MonitorTestCluster {
     NodeStatus status = nodes[node].status;
     status.map_epoch = nodes[node].map_epoch;
     status.newest_row_version = std::max(status.newest_row_version, nodes[node].map_epoch);
-    for (GroupId group = 0; group < map.groups.size(); ++group) {
+    for (const GroupId group : map.groups.GetIds()) {
       const GroupRow& row = map.groups[group];
       const auto ballot = ballots.find(group);
       const bool has_ballot = ballot != ballots.end() && ballot->second > row.term;
