@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, and what failed. A file describes its own
 time, so a later one may replace its design; [docs/](../docs) describes the present. [bugs/](bugs) has one file for each
-bug, named after its symptom. [patches/](patches) has code that is not in the product: an [adaptive window for direct listings](index-servers.md) that showed no gain.
+bug, named after its symptom. [patches/](patches) has code that is not in the product; the entry that rejected it names each patch.
 
 ## Replication and failover
 
@@ -121,6 +121,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [CPU for each small operation](cpu-per-operation.md)
 - [The footprint of a node process](process-footprint.md)
 - [1,000 nodes on one machine: the cost of a wake-up](wake-ups.md)
+- [CPU for a request when nothing batches](unbatched-cpu.md)
 - [The package under systemd](systemd.md)
 
 ## S3
