@@ -139,9 +139,9 @@ Result<Chunk> BlobFileReader::ReadVerified(uint64_t offset, uint32_t length) con
   offset = std::min(offset, size_);
   const uint64_t end = std::min(offset + length, size_);
   if (offset == end) return Chunk();
-  const uint64_t start = offset / kBlockSize * kBlockSize;
-  const Result<Bytes> blocks =
-      file_->ReadBytes(start_ + start, std::min(DivideRoundingUp(end, kBlockSize) * kBlockSize, size_) - start);
+  const auto [file_offset, read_size] = LocateBlocks(offset, end - offset);
+  const uint64_t start = file_offset - start_;
+  const Result<Bytes> blocks = file_->ReadBytes(file_offset, read_size);
   if (!blocks.ok()) return blocks.status();
   // The range's checksum is computed first, so that the block checksums vouch for the bytes that it covers.
   Chunk range = SliceChunk(*blocks, offset - start, length);
@@ -158,34 +158,51 @@ Result<Chunk> BlobFileReader::ReadUnverified(uint64_t offset, uint32_t length) c
   if (std::optional<Chunk> chunk = FindCachedExtent(offset, length)) return *std::move(chunk);
   const size_t size = GetExtentSize(offset, length);
   if (size == 0) return ReadVerified(offset, length);
-  KASKADE_RETURN_IF_ERROR(file_->LoadIntoCache(start_ + offset, size));
+  const auto [file_offset, read_size] = LocateBlocks(offset, size);
+  KASKADE_RETURN_IF_ERROR(file_->LoadIntoCache(file_offset, read_size));
   return MakeExtent(offset, size);
 }
 
 std::optional<Chunk> BlobFileReader::FindCachedExtent(uint64_t offset, uint32_t length) const {
   const size_t size = GetExtentSize(offset, length);
   if (size == 0 || mapping_ == MAP_FAILED) return std::nullopt;
+  const auto [file_offset, read_size] = LocateBlocks(offset, size);
   ModeledDevice* const device = ModeledDevice::GetInstance();
-  if (device != nullptr && !device->IsCached(file_->descriptor(), start_ + offset, size)) return std::nullopt;
-  const uint64_t first = RoundDownToMemoryPage(start_ + offset);
-  const uint64_t mapped_size = start_ + offset + size - first;
+  if (device != nullptr && !device->IsCached(file_->descriptor(), file_offset, read_size)) return std::nullopt;
+  const uint64_t first = RoundDownToMemoryPage(file_offset);
+  const uint64_t mapped_size = file_offset + read_size - first;
   std::vector<unsigned char> pages(DivideRoundingUp(mapped_size, ::getpagesize()));
   const bool is_cached =
       ::mincore(static_cast<char*>(mapping_) + (first - mapping_start_), mapped_size, pages.data()) == 0 &&
       std::ranges::all_of(pages, [](unsigned char flags) { return (flags & 1) != 0; });
-  return is_cached ? std::optional(MakeExtent(offset, size)) : std::nullopt;
+  if (!is_cached) return std::nullopt;
+  Result<Chunk> chunk = MakeExtent(offset, size);
+  return chunk.ok() ? std::optional(*std::move(chunk)) : std::nullopt;  // ReadUnverified then reports the error.
 }
 
 size_t BlobFileReader::GetExtentSize(uint64_t offset, uint32_t length) const {
   const size_t size = std::min<uint64_t>(length, SubtractOrZero(size_, offset));
   const bool has_whole_blocks = offset % kBlockSize == 0 && (size % kBlockSize == 0 || offset + size == size_);
-  return has_whole_blocks && size >= Chunk::kMinAttachmentSize ? size : 0;
+  return size >= (has_whole_blocks ? Chunk::kMinAttachmentSize : 2 * kBlockSize) ? size : 0;
 }
 
-Chunk BlobFileReader::MakeExtent(uint64_t offset, size_t size) const {
+std::pair<uint64_t, size_t> BlobFileReader::LocateBlocks(uint64_t offset, size_t size) const {
+  const uint64_t start = offset / kBlockSize * kBlockSize;
+  return {start_ + start, std::min(DivideRoundingUp(offset + size, kBlockSize) * kBlockSize, size_) - start};
+}
+
+Result<Chunk> BlobFileReader::MakeExtent(uint64_t offset, size_t size) const {
+  const uint64_t end = offset + size;
+  const uint64_t blocks_start = DivideRoundingUp(offset, kBlockSize) * kBlockSize;
+  const uint64_t blocks_end = end == size_ ? end : end / kBlockSize * kBlockSize;
+  const Result<Chunk> head = ReadVerified(offset, static_cast<uint32_t>(blocks_start - offset));
+  const Result<Chunk> tail = ReadVerified(blocks_end, static_cast<uint32_t>(end - blocks_end));
+  if (!head.ok() || !tail.ok()) return (head.ok() ? tail : head).status();
+  const uint64_t blocks_size = blocks_end - blocks_start;
+  const uint32_t crc32c = CombineCrc32c(head->crc32c, checksums_.CombineRange(blocks_start, blocks_size), blocks_size);
   const auto owner = std::make_shared<std::pair<std::shared_ptr<File>, FileExtent>>(
       file_, FileExtent{file_->descriptor(), start_ + offset, size});
-  return {.crc32c = checksums_.CombineRange(offset, size), .extent = {owner, &owner->second}};
+  return Chunk{.crc32c = CombineCrc32c(crc32c, tail->crc32c, tail->size()), .extent = {owner, &owner->second}};
 }
 
 }  // namespace kaskade

@@ -86,8 +86,8 @@ class BlobFileReader {
 
   // Yields kCorrupted if a block fails its checksum.
   Result<Chunk> ReadVerified(uint64_t offset, uint32_t length) const;
-  // Like ReadVerified, but a large range of whole blocks is only loaded into the page cache, and returned as a file
-  // extent with the checksum that its block checksums yield.
+  // Like ReadVerified, but a large range is only loaded into the page cache, and returned as a file extent with the
+  // checksum that its block checksums yield. Only a partial block at either end is read and verified.
   Result<Chunk> ReadUnverified(uint64_t offset, uint32_t length) const;
   // Returns the file extent that ReadUnverified would, if the page cache holds it. Never waits for the disk.
   std::optional<Chunk> FindCachedExtent(uint64_t offset, uint32_t length) const;
@@ -97,7 +97,9 @@ class BlobFileReader {
  private:
   // Returns the clipped length, or 0 if the range cannot be a file extent.
   size_t GetExtentSize(uint64_t offset, uint32_t length) const;
-  Chunk MakeExtent(uint64_t offset, size_t size) const;
+  // Returns the offset and the size in the file of the blocks that overlap a range.
+  std::pair<uint64_t, size_t> LocateBlocks(uint64_t offset, size_t size) const;
+  Result<Chunk> MakeExtent(uint64_t offset, size_t size) const;
 
   const std::shared_ptr<File> file_;
   const BlockChecksums checksums_;

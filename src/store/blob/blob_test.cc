@@ -70,8 +70,9 @@ TEST_P(BlobTest, AlignedAndUnalignedChunksYieldExtentsWithTheChecksumsOfTheirByt
   EXPECT_EQ(ReadBlob(0, UINT32_MAX)->data, data);
 
   const std::vector<std::tuple<uint64_t, uint32_t, bool>> cases = {
-      {0, 1 << 20, true}, {65536, 131072, true}, {6 * 65536, 1 << 20, true}, {7 * 65536, 65536, false},
-      {1, 131072, false}, {0, 70'000, false},    {8 * 65536, 65536, false}};
+      {0, 1 << 20, true},    {65536, 131072, true},   {6 * 65536, 1 << 20, true}, {7 * 65536, 65536, false},
+      {1, 131072, true},     {0, 70'000, false},      {8 * 65536, 65536, false},  {0, 200'001, true},
+      {65535, 131073, true}, {70'001, 1 << 20, true}, {1, 131071, false}};
   for (const auto& [offset, length, is_extent] : cases) {
     const Chunk chunk = *store_.Await<Result<Chunk>>(
         [&](auto done) { store_->ReadBlobUnverified(0, kBlob, nullptr, offset, length, done); });
