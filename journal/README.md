@@ -144,6 +144,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Multipart uploads on compare-and-swap](s3-multipart.md)
 - [What operators see of nodes and of each other](node-observability.md)
 - [Readiness, the access log and `locate`](s3-operation.md)
+- [S3 against the peers at every size](s3-peak.md)
 - [Public reads](s3-public-reads.md)
 - [The order of overlapping puts](s3-put-order.md)
 - [A deterministic simulator for the S3 gateway](s3-simulator.md)

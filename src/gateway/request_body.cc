@@ -98,10 +98,11 @@ RequestBody::RequestBody(const S3Request& request, Authentication authentication
   }
 }
 
-Task<std::string_view> RequestBody::Read() {
+Task<std::string_view> RequestBody::ReadInto(std::span<char> output) {
+  if (decoder_) output = {};  // It would also get the framing.
   std::string_view data;
   while (data.empty()) {
-    if (undecoded_.empty()) undecoded_ = co_await http_body_.Read();
+    if (undecoded_.empty()) undecoded_ = co_await http_body_.ReadInto(output);
     if (undecoded_.empty()) {
       VerifyEnd();
       break;

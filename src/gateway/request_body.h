@@ -30,7 +30,8 @@ class RequestBody final : public ByteSource {
  public:
   RequestBody(const S3Request& request, Authentication authentication, ByteSource& http_body);
 
-  Task<std::string_view> Read() override;
+  Task<std::string_view> Read() override { return ReadInto({}); }
+  Task<std::string_view> ReadInto(std::span<char> output) override;
   TimePoint GetArrivalTime() const override { return http_body_.GetArrivalTime(); }
 
   // Returns the stated size, which a request with Transfer-Encoding may lack.

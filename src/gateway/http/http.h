@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,8 @@ class ByteSource {
   virtual ~ByteSource() = default;
   // Yields the next bytes, valid until the next call, and an empty view at the end. Throws S3Error.
   virtual Task<std::string_view> Read() = 0;
+  // Like Read, but it may put the bytes at the start of `output`, which spares the caller a copy.
+  virtual Task<std::string_view> ReadInto(std::span<char> /*output*/) { return Read(); }
   // Like Read, for the start of a body that is not authenticated yet: a connection uses neither a larger buffer nor
   // more time than for the request's header, and reserves kPreambleMemorySize for the reader.
   virtual Task<std::string_view> ReadPreamble() { return Read(); }

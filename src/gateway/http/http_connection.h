@@ -21,10 +21,10 @@ class HttpConnection;
 
 // The connections of one loop.
 struct HttpWorker {
-  HttpWorker(EventLoop& loop, WorkerPool& background_threads, const HttpServerOptions& server_options,
+  HttpWorker(EventLoop& loop, HashPool& hash_pool, const HttpServerOptions& server_options,
              ConnectionCounts& server_counts, MemoryBudget& server_budget,
              const std::vector<std::unique_ptr<HttpWorker>>& server_workers)
-      : executor(loop, &background_threads),
+      : executor(loop, &hash_pool),
         options(server_options),
         counts(server_counts),
         budget(server_budget),
@@ -89,8 +89,9 @@ class HttpConnection final : public ByteSource {
     }
   }
 
-  // These two yield the body of the current request.
+  // These three yield the body of the current request.
   Task<std::string_view> Read() override { return ReadBody(/*is_preamble=*/false); }
+  Task<std::string_view> ReadInto(std::span<char> output) override { return ReadBody(/*is_preamble=*/false, output); }
   Task<std::string_view> ReadPreamble() override { return ReadBody(/*is_preamble=*/true); }
   TimePoint GetArrivalTime() const override { return stream_.GetArrivalTime(); }
 
@@ -161,7 +162,7 @@ class HttpConnection final : public ByteSource {
     co_return received;
   }
 
-  Task<std::string_view> ReadBody(bool is_preamble) {
+  Task<std::string_view> ReadBody(bool is_preamble, std::span<char> output = {}) {
     if (is_preamble && !parser_->IsDone()) ReserveOnce(has_preamble_memory_, kPreambleMemorySize, "a form's fields");
     // Also for an empty body: after a final response in its place, botocore misreads the next response.
     if (std::exchange(expects_continue_, false)) co_await Send("HTTP/1.1 100 Continue\r\n\r\n", "");
@@ -169,11 +170,14 @@ class HttpConnection final : public ByteSource {
       const std::string_view data = parser_->ParseBody(input_);
       if (!data.empty()) co_return data;
       if (parser_->IsDone()) break;
+      // The parser takes all of `output` at once, so `input_` does not refer to it after this call.
+      const size_t max_size = GetBodyBufferSize(parser_->GetRequest().content_length);
+      output = output.first(std::min({output.size(), max_size, parser_->GetRemainingBodySize()}));
       if (!is_preamble) {
-        ResizeBuffer(std::max(buffer_size_, GetBodyBufferSize(parser_->GetRequest().content_length)));
+        if (output.empty()) ResizeBuffer(std::max(buffer_size_, max_size));
         SetTimeout(stall_timeout_);
       }
-      const bool received = co_await Receive();
+      const bool received = co_await Receive(output);
       if (!received && timed_out_) throw S3Error(kRequestTimeout, "The request's body stalled.");
       if (!received) throw S3Error(kIncompleteBody, "The connection ended before the request's body.");
     }
@@ -222,15 +226,17 @@ class HttpConnection final : public ByteSource {
     }
   }
 
-  // Appends to `input_`, which moves. Returns false after an error or at the end of the stream.
-  Task<bool> Receive() {
+  // Appends to `input_`, which moves to `output`, or to `buffer_` if that is empty. Returns false after an error or at
+  // the end of the stream.
+  Task<bool> Receive(std::span<char> output = {}) {
+    if (output.empty()) output = {buffer_.get(), buffer_size_};
     timed_out_ = IsOverdue();
     if (timed_out_) co_return false;
-    if (!input_.empty()) std::memmove(buffer_.get(), input_.data(), input_.size());
+    if (!input_.empty()) std::memmove(output.data(), input_.data(), input_.size());
     watchdog_->RecordTransfer(worker_.GetTime());
-    const size_t size = co_await stream_.Read(std::span(buffer_.get(), buffer_size_).subspan(input_.size()));
+    const size_t size = co_await stream_.Read(output.subspan(input_.size()));
     watchdog_->RecordTransfer(worker_.GetTime());
-    input_ = {buffer_.get(), input_.size() + size};
+    input_ = {output.data(), input_.size() + size};
     co_return size != 0;
   }
 

@@ -158,6 +158,7 @@ void HttpParser::ValidateHost() const {
 
 const HttpRequest& HttpParser::GetRequest() const { return implementation_->request; }
 bool HttpParser::IsDone() const { return implementation_->is_done(); }
+uint64_t HttpParser::GetRemainingBodySize() const { return implementation_->content_length_remaining().value_or(0); }
 bool HttpParser::IsKeepAlive() const { return implementation_->keep_alive(); }
 
 }  // namespace kaskade::gateway

@@ -26,6 +26,8 @@ class HttpParser {
 
   const HttpRequest& GetRequest() const;
   bool IsDone() const;
+  // Returns how many bytes of the body are still to be parsed, or 0 if it is chunked. Requires: the header is complete.
+  uint64_t GetRemainingBodySize() const;
   // Requires: the header is complete.
   bool IsKeepAlive() const;
   // Throws if Host is repeated, or missing in HTTP/1.1. Requires: the header is complete.

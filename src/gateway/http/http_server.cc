@@ -9,6 +9,7 @@
 #include "gateway/http/date.h"
 #include "gateway/http/http_connection.h"
 #include "gateway/http/socket_stream.h"
+#include "gateway/objects/hash_pool.h"
 #include "net/listener.h"
 #include "net/socket.h"
 
@@ -16,15 +17,11 @@ namespace kaskade::gateway {
 namespace {
 
 constexpr Duration kTimeoutCheckInterval = 250ms;
-// The MD5 and the SHA-256 of one upload.
-constexpr size_t kBackgroundThreadsPerLoop = 2;
 
 class LoopHttpServer final : public HttpServer {
  public:
   LoopHttpServer(HttpServerOptions options, MemoryBudget& budget, size_t loop_count)
-      : options_(std::move(options)),
-        budget_(budget),
-        background_threads_("kaskade-hash", kBackgroundThreadsPerLoop * loop_count) {}
+      : options_(std::move(options)), budget_(budget), hash_pool_(loop_count) {}
 
   ~LoopHttpServer() override { Stop(); }
 
@@ -36,14 +33,14 @@ class LoopHttpServer final : public HttpServer {
           [this, &worker] { worker->stop_deadline = worker->GetTime() + options_.stall_timeout; });
     }
     for (const std::future<void>& stopped : stopped_workers_) stopped.wait();
-    background_threads_.Stop();
+    hash_pool_.Stop();
   }
 
   void Start(EventLoop& accept_loop, FileDescriptor socket, const std::vector<EventLoop*>& loops,
              const HandlerFactory& factory) {
     for (EventLoop* loop : loops) {
-      HttpWorker& worker = *workers_.emplace_back(
-          std::make_unique<HttpWorker>(*loop, background_threads_, options_, counts_, budget_, workers_));
+      HttpWorker& worker =
+          *workers_.emplace_back(std::make_unique<HttpWorker>(*loop, hash_pool_, options_, counts_, budget_, workers_));
       worker.handler = factory(workers_.size() - 1, worker.executor);
       const auto stopped = std::make_shared<std::promise<void>>();
       stopped_workers_.push_back(stopped->get_future());
@@ -106,7 +103,7 @@ class LoopHttpServer final : public HttpServer {
   const HttpServerOptions options_;
   TlsContext tls_context_;  // Only for the accepting thread.
   MemoryBudget& budget_;
-  WorkerPool background_threads_;
+  HashPool hash_pool_;
   std::vector<std::unique_ptr<HttpWorker>> workers_;
   std::vector<std::future<void>> stopped_workers_;
   std::optional<Listener> listener_;

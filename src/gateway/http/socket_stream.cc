@@ -25,6 +25,10 @@ Result<TlsContext> CreateTlsContext(const std::string& certificate_file, const s
                      certificate_file, private_key_file, ERR_error_string(ERR_get_error(), nullptr));
   }
   SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS);
+  // AES-128 is a fifth faster than AES-256. A client that puts ChaCha20 first lacks instructions for AES.
+  KASKADE_CHECK(SSL_CTX_set_ciphersuites(
+                    context.get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256") == 1);
+  SSL_CTX_set_options(context.get(), SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
   SSL_CTX_set_read_ahead(context.get(), 1);
   // A client that uploads and closes without reading, as ffmpeg does, resets the connection if TLS 1.3 session tickets
   // are unread, and its kernel then discards the end of the body.
@@ -40,8 +44,9 @@ SocketStream::SocketStream(LoopExecutor& executor, FileDescriptor socket, const 
   ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(kMaxUnsentSize));
   if (tls_context) {
     tls_.reset(SSL_new(tls_context.get()));
-    if (!tls_ || SSL_set_wfd(tls_.get(), socket_.get()) != 1) throw std::runtime_error("cannot create a TLS session");
-    SSL_set0_rbio(tls_.get(), CreateTlsInput());
+    if (!tls_) throw std::runtime_error("cannot create a TLS session");
+    BIO* const transport = CreateTlsTransport();
+    SSL_set_bio(tls_.get(), transport, transport);
     SSL_set_accept_state(tls_.get());  // The first read performs the handshake.
   }
   const Status status =
@@ -105,11 +110,18 @@ ssize_t SocketStream::Receive(std::span<char> buffer) {
   return size;
 }
 
-BIO* SocketStream::CreateTlsInput() {
+BIO* SocketStream::CreateTlsTransport() {
   static const BIO_METHOD* const kMethod = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "socket with timestamps");
     KASKADE_CHECK(method != nullptr);
-    BIO_meth_set_ctrl(method, [](BIO*, int, auto, void*) { return 0L; });
+    BIO_meth_set_ctrl(method, [](BIO*, int command, auto, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    BIO_meth_set_write(method, [](BIO* output, const char* data, int size) {
+      const auto& stream = *static_cast<SocketStream*>(BIO_get_data(output));
+      const ssize_t sent_size = ::send(stream.socket_.get(), data, size, MSG_NOSIGNAL | stream.tls_send_flags_);
+      BIO_clear_retry_flags(output);
+      if (sent_size < 0 && errno == EAGAIN) BIO_set_retry_write(output);
+      return static_cast<int>(sent_size);
+    });
     BIO_meth_set_read(method, [](BIO* input, char* data, int capacity) {
       const ssize_t size = static_cast<SocketStream*>(BIO_get_data(input))->Receive(std::span(data, capacity));
       BIO_clear_retry_flags(input);
@@ -118,10 +130,10 @@ BIO* SocketStream::CreateTlsInput() {
     });
     return method;
   }();
-  BIO* input = BIO_new(kMethod);
-  if (input == nullptr) throw std::runtime_error("cannot create the input of a TLS session");
-  BIO_set_data(input, this);
-  return input;
+  BIO* transport = BIO_new(kMethod);
+  if (transport == nullptr) throw std::runtime_error("cannot create the transport of a TLS session");
+  BIO_set_data(transport, this);
+  return transport;
 }
 
 SocketStream::Progress SocketStream::TryRead(std::span<char> buffer) {
@@ -145,18 +157,24 @@ SocketStream::Progress SocketStream::TryRead(std::span<char> buffer) {
 }
 
 SocketStream::Progress SocketStream::TryWrite(std::string_view first, std::string_view second) {
-  if (tls_) {
-    const std::string_view data = first.empty() ? second : first;
-    size_t size = 0;
-    const int result = SSL_write_ex(tls_.get(), data.data(), data.size(), &size);
-    return GetTlsProgress(result, size);
-  }
+  if (tls_) return TryWriteTls(first, second);
   std::array<iovec, 2> pieces = {
       {{const_cast<char*>(first.data()), first.size()}, {const_cast<char*>(second.data()), second.size()}}};
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
   const ssize_t size = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
   if (size >= 0) return {static_cast<size_t>(size)};
   return {0, errno == EAGAIN ? uint32_t{EPOLLOUT} : 0};
+}
+
+// Writes one record. With MSG_MORE the kernel joins records into full segments, which needs no buffer here
+// (journal/s3-peak.md).
+SocketStream::Progress SocketStream::TryWriteTls(std::string_view first, std::string_view second) {
+  const std::string_view data = (first.empty() ? second : first).substr(0, SSL3_RT_MAX_PLAIN_LENGTH);
+  tls_send_flags_ = data.size() < first.size() + second.size() ? MSG_MORE : 0;
+  size_t size = 0;
+  const int result = SSL_write_ex(tls_.get(), data.data(), data.size(), &size);
+  tls_send_flags_ = 0;
+  return GetTlsProgress(result, size);
 }
 
 SocketStream::Progress SocketStream::GetTlsProgress(int result, size_t size) {

@@ -53,10 +53,11 @@ class SocketStream final : private DescriptorHandler {
   void HandleEvents(uint32_t events) override;
   // As recv, but sets `arrival_time_`.
   ssize_t Receive(std::span<char> buffer);
-  // Returns a BIO that calls Receive.
-  BIO* CreateTlsInput();
+  // Returns a BIO for the socket, which reads with Receive and sends with `tls_send_flags_`.
+  BIO* CreateTlsTransport();
   Progress TryRead(std::span<char> buffer);
   Progress TryWrite(std::string_view first, std::string_view second);
+  Progress TryWriteTls(std::string_view first, std::string_view second);
   Progress GetTlsProgress(int result, size_t size);
   // Returns false after Cancel.
   Task<bool> WaitForEvent(uint32_t event);
@@ -67,6 +68,7 @@ class SocketStream final : private DescriptorHandler {
   std::coroutine_handle<> waiter_;
   TimePoint arrival_time_;
   uint32_t awaited_event_ = 0;
+  int tls_send_flags_ = 0;
   bool may_have_input_ = true;
   bool peer_closed_ = false;
   bool cancelled_ = false;

@@ -108,8 +108,7 @@ Task<HttpResponse> HandleUploadPartCopy(Context& context) {
   CopySource copy_source;
   const MultipartStore::SourceFunction open_source = [&](const OpenUpload& upload) -> Task<ContentSource> {
     copy_source = co_await OpenCopySource(context);
-    ContentSource source{*copy_source.reader, copy_source.size, upload.record.object.content.checksum.algorithm};
-    co_return source;
+    co_return copy_source.MakeContentSource(upload.record.object.content.checksum.algorithm);
   };
   const WrittenContent written =
       co_await context.uploads.WritePart(context.name, GetUploadId(context.request), number, open_source);

@@ -10,7 +10,9 @@
 
 namespace kaskade::gateway {
 
-// Computes the digests of an upload, each on one of the executor's background threads, while the caller moves the same
+class HashStream;
+
+// Computes the digests of an upload in the executor's HashPool, while the caller moves the same
 // bytes. MD5 is slower than the network, and would also hold up the other connections of a loop
 // (journal/s3-throughput.md). Make one call at a time, on the executor's thread. It may be destroyed before Finish.
 class ContentHasher {
@@ -21,19 +23,19 @@ class ContentHasher {
     std::string sha256;  // May be empty unless it was asked for.
   };
 
-  ContentHasher(Executor& executor, Algorithm checksum_algorithm, bool needs_sha256);
+  // Those of `known_digests` that are not empty are not computed again.
+  ContentHasher(Executor& executor, Algorithm checksum_algorithm, bool needs_sha256, Digests known_digests = {});
 
   // Waits while too many bytes are still to be hashed.
   Task<> Update(Bytes data);
   Task<Digests> Finish();
 
  private:
-  class Stream;
-
   Task<> WaitForBacklog(size_t size);
 
   const Algorithm checksum_algorithm_;
-  std::array<std::shared_ptr<Stream>, 3> streams_;  // In the order of Digests. Null if not needed.
+  Digests digests_;
+  std::array<std::shared_ptr<HashStream>, 3> streams_;  // In the order of Digests. Null if not needed.
 };
 
 }  // namespace kaskade::gateway

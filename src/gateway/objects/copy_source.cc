@@ -17,6 +17,17 @@ ByteRange GetCopyRange(const S3Request& request) {
 
 }  // namespace
 
+// The client verifies each chunk of the source, so the stored digests of a whole single-part object still hold.
+ContentSource CopySource::MakeContentSource(Algorithm checksum_algorithm) const {
+  ContentSource source{*reader, size, checksum_algorithm};
+  const ObjectRecord& record = reader->GetObject().record;
+  if (record.part_count != 0 || size != record.content.size) return source;
+  source.known_digests.md5 = record.content.md5;
+  if (record.content.checksum.algorithm == checksum_algorithm)
+    source.known_digests.checksum = record.content.checksum.digest;
+  return source;
+}
+
 Task<CopySource> OpenCopySource(Context& context) {
   const ObjectName name = ParseCopySource(context.request.FindHeader("x-amz-copy-source").value_or(""));
   const ByteRange requested = GetCopyRange(context.request);

@@ -9,6 +9,9 @@ namespace kaskade::gateway {
 inline constexpr std::string_view kSourceVersionIdHeader = "x-amz-copy-source-version-id";
 
 struct CopySource {
+  // The result refers to `reader`.
+  ContentSource MakeContentSource(Algorithm checksum_algorithm) const;
+
   std::unique_ptr<ObjectReader> reader;
   uint64_t size = 0;
 };

@@ -3,8 +3,12 @@
 #include <isa-l/crc.h>
 #include <nettle/hmac.h>
 #include <openssl/evp.h>
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
 
 #include <boost/endian/conversion.hpp>
+#include <cstring>
 #include <utility>
 
 #include "base/check.h"
@@ -41,9 +45,7 @@ const uint8_t* GetBytes(std::string_view data) { return reinterpret_cast<const u
 const EVP_MD* GetOpenSslDigest(Algorithm algorithm) {
   static const EVP_MD* const sha1 = EVP_MD_fetch(nullptr, "SHA1", nullptr);
   static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  static const EVP_MD* const md5 = EVP_MD_fetch(nullptr, "MD5", nullptr);
-  if (algorithm == Algorithm::kSha1) return sha1;
-  return algorithm == Algorithm::kSha256 ? sha256 : md5;
+  return algorithm == Algorithm::kSha1 ? sha1 : sha256;
 }
 
 // Entry [n][b] is the remainder of byte b followed by n zero bytes. ISA-L 2.30 lacks this polynomial.
@@ -59,8 +61,7 @@ constexpr auto kCrc64Tables = [] {
   return tables;
 }();
 
-uint64_t ComputeCrc64Nvme(std::string_view data, uint64_t prefix_crc) {
-  uint64_t crc = ~prefix_crc;
+uint64_t UpdateCrc64WithTables(uint64_t crc, std::string_view data) {
   for (; data.size() >= 8; data.remove_prefix(8)) {
     const uint64_t word = crc ^ boost::endian::load_little_u64(GetBytes(data));
     crc = 0;
@@ -68,7 +69,49 @@ uint64_t ComputeCrc64Nvme(std::string_view data, uint64_t prefix_crc) {
     for (size_t index = 0; index < 8; ++index) crc ^= kCrc64Tables[7 - index][(word >> (8 * index)) & 0xFF];
   }
   for (const char byte : data) crc = (crc >> 8) ^ kCrc64Tables[0][(crc ^ static_cast<uint8_t>(byte)) & 0xFF];
-  return ~crc;
+  return crc;
+}
+
+#if defined(__x86_64__)
+constexpr size_t kFoldSize = 128;
+
+// Returns x^exponent modulo the polynomial.
+constexpr int64_t ComputeCrc64Power(size_t exponent) {
+  uint64_t power = uint64_t{1} << 63;
+  for (; exponent != 0; --exponent) power = kCrc64NvmePolynomial.MultiplyByX(power);
+  return static_cast<int64_t>(power);
+}
+
+// Folds the whole blocks of kFoldSize bytes into one that has the same remainder, by carry-less multiplication, and
+// removes them from `data`. Requires: there is at least one.
+[[gnu::target("pclmul")]] uint64_t UpdateCrc64ByFolding(uint64_t crc, std::string_view& data) {
+  // The product of two bit-reflected values has a further factor of x.
+  constexpr int64_t kFirstWordFactor = ComputeCrc64Power(8 * kFoldSize + 63);
+  constexpr int64_t kSecondWordFactor = ComputeCrc64Power(8 * kFoldSize - 1);
+  const __m128i factors = _mm_set_epi64x(kSecondWordFactor, kFirstWordFactor);
+  __m128i sums[kFoldSize / sizeof(__m128i)];  // NOLINT(modernize-avoid-c-arrays): a template would drop its attributes.
+  std::memcpy(sums, data.data(), kFoldSize);
+  sums[0] ^= _mm_set_epi64x(0, static_cast<int64_t>(crc));
+  for (data.remove_prefix(kFoldSize); data.size() >= kFoldSize; data.remove_prefix(kFoldSize)) {
+    const char* input = data.data();
+#pragma GCC unroll 8
+    for (__m128i& sum : sums) {
+      __m128i words;
+      std::memcpy(&words, input, sizeof(words));
+      input += sizeof(words);
+      sum = _mm_clmulepi64_si128(sum, factors, 0x00) ^ _mm_clmulepi64_si128(sum, factors, 0x11) ^ words;
+    }
+  }
+  return UpdateCrc64WithTables(0, {reinterpret_cast<const char*>(sums), kFoldSize});
+}
+#endif
+
+uint64_t ComputeCrc64Nvme(std::string_view data, uint64_t prefix_crc) {
+  uint64_t crc = ~prefix_crc;
+#if defined(__x86_64__)
+  if (data.size() >= kFoldSize && __builtin_cpu_supports("pclmul")) crc = UpdateCrc64ByFolding(crc, data);
+#endif
+  return ~UpdateCrc64WithTables(crc, data);
 }
 
 std::string EncodeCrc(uint64_t crc, size_t size) {
@@ -92,7 +135,7 @@ bool IsCrc(Algorithm algorithm) {
 }
 
 Hasher::Hasher(Algorithm algorithm) : algorithm_(algorithm), context_(nullptr, EVP_MD_CTX_free) {
-  if (algorithm == Algorithm::kNone || IsCrc(algorithm)) return;
+  if (algorithm != Algorithm::kSha1 && algorithm != Algorithm::kSha256) return;
   context_.reset(EVP_MD_CTX_new());
   KASKADE_CHECK(EVP_DigestInit_ex2(context_.get(), GetOpenSslDigest(algorithm), nullptr) == 1);
 }
@@ -100,6 +143,8 @@ Hasher::Hasher(Algorithm algorithm) : algorithm_(algorithm), context_(nullptr, E
 void Hasher::Update(std::string_view data) {
   if (context_) {
     KASKADE_CHECK(EVP_DigestUpdate(context_.get(), data.data(), data.size()) == 1);
+  } else if (algorithm_ == Algorithm::kMd5) {
+    md5_.Update(data);
   } else if (algorithm_ == Algorithm::kCrc32) {
     crc_ = crc32_gzip_refl(static_cast<uint32_t>(crc_), GetBytes(data), data.size());
   } else if (algorithm_ == Algorithm::kCrc32c) {
@@ -110,6 +155,7 @@ void Hasher::Update(std::string_view data) {
 }
 
 std::string Hasher::Finish() {
+  if (algorithm_ == Algorithm::kMd5) return md5_.Finish();
   if (!context_) return EncodeCrc(std::exchange(crc_, 0), GetInfo(algorithm_).digest_size);
   std::string digest(GetInfo(algorithm_).digest_size, '\0');
   KASKADE_CHECK(EVP_DigestFinal_ex(context_.get(), reinterpret_cast<uint8_t*>(digest.data()), nullptr) == 1);

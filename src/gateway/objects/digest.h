@@ -10,6 +10,8 @@
 #include <string>
 #include <string_view>
 
+#include "gateway/objects/md5.h"
+
 namespace kaskade::gateway {
 
 // The values are stored.
@@ -33,10 +35,13 @@ class Hasher {
   void Update(std::string_view data);
   // Returns the digest, and starts a new one.
   std::string Finish();
+  // Returns null for other algorithms.
+  Md5* FindMd5() { return algorithm_ == Algorithm::kMd5 ? &md5_ : nullptr; }
 
  private:
   Algorithm algorithm_;
   uint64_t crc_ = 0;
+  Md5 md5_;
   std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context_;
 };
 

@@ -4,7 +4,6 @@
 
 #include "base/instrumentation.h"
 #include "base/log.h"
-#include "gateway/objects/content_hasher.h"
 #include "gateway/runtime/memory_budget.h"
 #include "gateway/runtime/request_scope.h"
 #include "gateway/text.h"
@@ -214,27 +213,37 @@ size_t ContentWriter::GetMemorySize(std::optional<uint64_t> size) {
 Task<Content> ContentWriter::Receive(const ContentSource& source) {
   CheckSize(source.size.value_or(0));
   co_await ReserveMemory(storage_.GetExecutor(), GetMemorySize(source.size));
-  ContentHasher hasher(storage_.GetExecutor(), source.checksum_algorithm, source.needs_sha256);
+  ContentHasher hasher(storage_.GetExecutor(), source.checksum_algorithm, source.needs_sha256, source.known_digests);
   uint64_t size = 0;
-  std::string buffer;
-  buffer.reserve(std::min<uint64_t>(source.size.value_or(kBufferSize), kBufferSize));
+  Bytes buffer;
+  std::span<char> free_space;  // The end of `buffer`.
+  const auto allocate_buffer = [&](uint64_t offset) {
+    const size_t buffer_size = std::min<uint64_t>(source.size.value_or(UINT64_MAX) - offset, kBufferSize);
+    char* memory = nullptr;
+    buffer = Bytes::Allocate(buffer_size, &memory);
+    free_space = {memory, buffer_size};
+  };
+  allocate_buffer(0);
   while (true) {
-    std::string_view data = co_await source.bytes.Read();
+    std::string_view data = co_await source.bytes.ReadInto(free_space);
     if (data.empty()) break;
     size += data.size();
     CheckSize(size);
-    while (buffer.size() + data.size() > kBufferSize) {
-      const size_t free_size = kBufferSize - buffer.size();
-      buffer += data.substr(0, free_size);
-      data.remove_prefix(free_size);
-      Bytes chunk = Bytes::FromString(std::exchange(buffer, {}));
-      co_await hasher.Update(chunk);
-      co_await WriteChunk(std::move(chunk));
-      buffer.reserve(kBufferSize);
+    if (size > source.size.value_or(size)) throw S3Error(kIncompleteBody, "The body exceeds {} bytes.", *source.size);
+    while (!data.empty()) {
+      const size_t piece_size = std::min(data.size(), free_space.size());
+      if (data.data() != free_space.data()) data.copy(free_space.data(), piece_size);
+      data.remove_prefix(piece_size);
+      free_space = free_space.subspan(piece_size);
+      // Content of one buffer stays in memory. If its size is unknown, only a further byte shows that it is larger.
+      const uint64_t offset = size - data.size();
+      if (!free_space.empty() || (data.empty() && (offset == kBufferSize || offset == source.size))) continue;
+      co_await hasher.Update(buffer);
+      co_await WriteChunk(std::exchange(buffer, {}));
+      allocate_buffer(offset);
     }
-    buffer += data;
   }
-  buffered_data_ = Bytes::FromString(std::move(buffer));
+  buffered_data_ = buffer.Slice(0, buffer.size() - free_space.size());
   co_await hasher.Update(buffered_data_);
   if (upload_) co_await WriteChunk(std::move(buffered_data_));
   ContentHasher::Digests digests = co_await hasher.Finish();

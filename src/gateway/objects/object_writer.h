@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "gateway/buckets/bucket_catalog.h"
+#include "gateway/objects/content_hasher.h"
 #include "gateway/objects/object_reader.h"
 #include "gateway/objects/put_sequencer.h"
 
@@ -37,6 +38,7 @@ struct ContentSource {
   bool needs_sha256 = false;  // As the second argument of `verify`.
   // Runs after the last byte, before anything is visible, and throws to reject the content. May be empty.
   std::function<void(const Content&, std::string_view)> verify;
+  ContentHasher::Digests known_digests;
 };
 
 // An object or a part that has been written.

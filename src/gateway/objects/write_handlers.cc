@@ -85,7 +85,7 @@ Task<HttpResponse> CopyObject(Context& context, Algorithm algorithm, bool copies
   const CopySource copy_source = co_await OpenCopySource(context);
   const ObjectRecord& record = copy_source.reader->GetObject().record;
   if (algorithm == Algorithm::kNone) algorithm = record.content.checksum.algorithm;
-  const ContentSource source{*copy_source.reader, copy_source.size, algorithm};
+  const ContentSource source = copy_source.MakeContentSource(algorithm);
   WriteCondition condition = GetWriteCondition(request);
   if (is_self_copy && !KASKADE_PLANTED_BUG("s3_unconditional_self_copy")) {
     condition.copied_version.emplace(copy_source.reader->GetObjectKey(), copy_source.reader->GetObjectKeyVersion());

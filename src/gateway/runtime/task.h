@@ -18,6 +18,8 @@
 
 namespace kaskade::gateway {
 
+class HashPool;
+
 // The thread on which a set of coroutines runs, and their only source of time and randomness, so that the simulator can
 // replay them.
 class Executor {
@@ -25,8 +27,8 @@ class Executor {
   virtual ~Executor() = default;
   // Resumes `coroutine` later, on the executor's thread. Thread-safe.
   virtual void Post(std::coroutine_handle<> coroutine) = 0;
-  // Runs `task`, which must not block, maybe on another thread and maybe within this call. Thread-safe.
-  virtual void RunInBackground(std::function<void()> task) { task(); }
+  // Returns null if digests are to be computed on the executor's thread.
+  virtual HashPool* GetHashPool() { return nullptr; }
   // The wall clock may be wrong by any amount, and may step.
   virtual Clock ReadClock() = 0;
   // Returns `byte_count` random bytes as twice as many hexadecimal digits. Requires: `byte_count` is at most 256.
