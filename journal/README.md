@@ -133,6 +133,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [No group gates a bucket](s3-bucket-copies.md)
 - [The bucket is off the write path](s3-bucket-fence.md)
 - [S3 buckets without locks](s3-buckets.md)
+- [A linearizable cache in the gateway](s3-cache.md)
 - [Gateway: cancellation, one timeout, and slots for waiting requests](s3-cancellation.md)
 - [What the gateway accepts](s3-compatibility.md)
 - [A completion that takes effect once](s3-completion.md)

@@ -22,6 +22,9 @@ namespace {
 constexpr Duration kBudgetUpdateInterval = 1s;
 // The downloads may read ahead by this fraction of the budget, in addition to it.
 constexpr size_t kReadAheadDivisor = 4;
+// So may the cache use by default, up to a size that leaves the memory of a large machine to its page cache.
+constexpr size_t kCacheDivisor = 4;
+constexpr size_t kMaxDefaultCacheSize = size_t{1} << 30;
 
 // Returns once each of `services`, which runs on the loop with the same index, uses the keys in `path`. A file without
 // keys revokes them all.
@@ -86,10 +89,15 @@ Status RunGateway(const GatewayOptions& options) {
   LimitStackSizeOfNewThreads();
   const BudgetSizer sizer(options.memory_budget_size);
   MemoryBudget budget(sizer.ComputeSize());
+  const auto compute_cache_size = [&options](size_t budget_size) {
+    return options.cache_size.value_or(std::min(budget_size / kCacheDivisor, kMaxDefaultCacheSize));
+  };
+  if (options.cache_size != 0) shared.cache = std::make_unique<ObjectCache>(compute_cache_size(sizer.ComputeSize()));
   // Each new connection causes a batch of this loop.
   loop.AddPoller([&] {
     const size_t size = sizer.ComputeSize();
     budget.SetSize(size);
+    if (shared.cache) shared.cache->payloads.SetCapacity(compute_cache_size(size));
     ClientMemory::GetForProcess()->read_ahead->SetMaxSize(size / kReadAheadDivisor);
     return loop.GetClock().now + kBudgetUpdateInterval;
   });
@@ -127,6 +135,7 @@ Status RunGateway(const GatewayOptions& options) {
                       static_cast<double>(usage.waiter_count));
       writer.AddCounter("kaskade_s3_dropped_connections_total", "S3 connections closed at once, without a response",
                         static_cast<double>(counts.dropped_count));
+      if (shared.cache) shared.cache->WriteMetrics(writer);
       background->WriteMetrics(writer);
     });
     if (!endpoint.ok()) return endpoint.status();

@@ -12,9 +12,10 @@ namespace kaskade::gateway {
 
 struct GatewayOptions {
   std::string config_path;
-  // If unset, these two follow the limits of the process.
+  // If unset, these three follow the limits of the process.
   std::optional<size_t> thread_count;
   std::optional<size_t> memory_budget_size;
+  std::optional<size_t> cache_size;  // 0 for no cache.
   HttpServerOptions server;
   SweepOptions sweep;
   DelayedCursorOptions cursors;  // Its interval is that of `sweep`.

@@ -20,6 +20,7 @@ struct Context {
   PutSequencer* put_sequencer = nullptr;
   ConfigurationCache* configurations = nullptr;
   const S3Credential* credential = nullptr;  // Null for an unsigned request.
+  ObjectCache* cache = nullptr;              // Only for a read, and until the object is replaced during an attempt.
   std::vector<std::string> deleted_keys;     // Set by DeleteObjects; see RequestRecord.
 };
 

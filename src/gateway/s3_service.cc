@@ -147,7 +147,8 @@ Task<HttpResponse> S3Service::RunRequest(RequestRecord& record, ByteSource& http
                   uploads_,
                   &shared_.put_sequencer,
                   &configurations_,
-                  credential.get()};
+                  credential.get(),
+                  operation->IsWrite() ? nullptr : shared_.cache.get()};
   HttpResponse response = co_await RunHandler(*operation, context);
   record.deleted_keys = std::move(context.deleted_keys);
   co_return response;

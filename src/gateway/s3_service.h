@@ -19,6 +19,7 @@ namespace kaskade::gateway {
 struct SharedState {
   std::vector<std::string> domains;
   std::unique_ptr<AccessLog> access_log;  // May be null.
+  std::unique_ptr<ObjectCache> cache;     // May be null.
   RequestMetrics metrics;
   PutSequencer put_sequencer;
   std::atomic<uint64_t> configuration_change_count = 0;

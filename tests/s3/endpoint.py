@@ -6,11 +6,12 @@ import http.client
 import json
 import os
 import random
+import re
 import socket
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Iterator, Optional
+from typing import Any, Callable, Iterator, Optional
 from urllib.parse import urlsplit
 
 import boto3
@@ -21,7 +22,7 @@ from botocore.config import Config
 from botocore.credentials import Credentials
 from botocore.exceptions import ClientError
 
-from cluster.harness import BINARY, TIMEOUT_S, Cluster, wait_until
+from cluster.harness import BINARY, TIMEOUT_S, Cluster, fetch_metrics, wait_until
 from cluster.processes import kill_child
 
 MIB = 1 << 20
@@ -149,6 +150,20 @@ def run_gateway(
         assert process.wait(TIMEOUT_S) == exit_code
     finally:
         kill_child(process)
+
+
+@contextlib.contextmanager
+def run_gateway_with_metrics(
+    cluster: Cluster, *options: object, thread_count: int = 1
+) -> Iterator[tuple[Endpoint, int, Callable[[str], float]]]:
+    """Like run_gateway, and also yields a function that reads a metric, given its name without `kaskade_s3_`."""
+    address = f"{cluster.get_host()}:{find_free_port(cluster)}"
+
+    def read_metric(name: str) -> float:
+        return float(re.findall(rf"^kaskade_s3_{name} (\S+)$", fetch_metrics(address), re.MULTILINE)[0])
+
+    with run_gateway(cluster, "--metrics-address", address, *options, thread_count=thread_count) as (endpoint, pid):
+        yield endpoint, pid, read_metric
 
 
 def format_public_policy(bucket: str, *patterns: str, **overrides: object) -> str:

@@ -174,7 +174,8 @@ def test_put_racing_with_bucket_deletion_is_kept_or_refused(s3, bucket):
 def test_https_with_trailing_checksums_and_bounded_memory(s3_cluster, bucket, tmp_path):
     certificate, key = create_certificate(s3_cluster, tmp_path)
     data = generate_bytes(MIB) * 96
-    with run_gateway(s3_cluster, "--tls-certificate", certificate, "--tls-key", key, ca_file=certificate) as (tls, pid):
+    options = ("--tls-certificate", certificate, "--tls-key", key, "--cache-mib=16")
+    with run_gateway(s3_cluster, *options, ca_file=certificate) as (tls, pid):
         client = tls.create_client()
         for algorithm in ("CRC32", "SHA1", "SHA256"):
             stored = client.put_object(Bucket=bucket, Key="a", Body=data[:70_000], ChecksumAlgorithm=algorithm)

@@ -1,7 +1,6 @@
 """A gateway's memory budget, and its limits of address space and descriptors."""
 
 import contextlib
-import re
 import resource
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -9,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster.harness import fetch_metrics, wait_until
-from s3.endpoint import MIB, find_free_port, format_header, generate_bytes, run_gateway
+from cluster.harness import wait_until
+from s3.endpoint import MIB, format_header, generate_bytes, run_gateway_with_metrics
 
 CLIP = generate_bytes(12 * MIB)
 THUMBNAIL = generate_bytes(4096)
@@ -26,14 +25,8 @@ def targets(s3, bucket):
 @contextlib.contextmanager
 def start_gateway(cluster, *options):
     """Yields the endpoint, the pid, a function that reads a metric, and a stack for connections."""
-    address = f"{cluster.get_host()}:{find_free_port(cluster)}"
-
-    def read_metric(name):
-        return float(re.search(rf"^kaskade_s3_{name} (\S+)$", fetch_metrics(address), re.MULTILINE)[1])
-
-    with run_gateway(cluster, "--metrics-address", address, *options) as (endpoint, pid):
-        with contextlib.ExitStack() as connections:
-            yield endpoint, pid, read_metric, connections
+    with run_gateway_with_metrics(cluster, *options) as gateway, contextlib.ExitStack() as connections:
+        yield *gateway, connections
 
 
 def start_stalled_request(endpoint, connections, method, target, headers):

@@ -26,7 +26,7 @@ Task<std::unique_ptr<ObjectReader>> OpenPublicObject(Context& context, const Obj
   // As in S3, s3:GetObject does not allow this. Otherwise a deleted object would stay public.
   if (name.version_id) throw S3Error(kAccessDenied, "A version ID needs an access key that reaches the object.");
   std::unique_ptr<ObjectReader> reader =
-      co_await ObjectReader::Open(context.storage, context.buckets, name, expected_range);
+      co_await ObjectReader::Open(context.storage, context.buckets, name, expected_range, context.cache);
   const std::string public_key = co_await AuthorizePublicRead(*context.configurations, name);
   if (public_key != reader->GetObjectKey()) DenyPublicRead(name);
   co_return reader;
@@ -93,7 +93,7 @@ Task<std::unique_ptr<ObjectReader>> OpenAuthorizedObject(Context& context, const
   if (context.credential == nullptr || !context.credential->CoversPrefix(name.bucket, name.key)) {
     return OpenPublicObject(context, name, expected_range);
   }
-  return ObjectReader::Open(context.storage, context.buckets, name, expected_range);
+  return ObjectReader::Open(context.storage, context.buckets, name, expected_range, context.cache);
 }
 
 }  // namespace kaskade::gateway

@@ -49,10 +49,10 @@ Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatal
 }
 
 Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
-                                                       std::optional<ByteRange> expected_range) {
+                                                       std::optional<ByteRange> expected_range, ObjectCache* cache) {
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     const Bucket bucket = co_await buckets.GetCached(name.bucket);
-    auto reader = std::make_unique<ObjectReader>(storage);
+    auto reader = std::make_unique<ObjectReader>(storage, cache);
     reader->bucket_ = bucket;
     reader->object_key_ = bucket.GetObjectKey(name.key);
     if (bucket.IsVersioned()) reader->version_id_ = kNullVersionId;
@@ -90,7 +90,9 @@ Task<ObjectReader::ReadResult> ObjectReader::ReadRecord(const ObjectName& name,
 Task<std::optional<ObjectInfo>> ObjectReader::ReadKey(std::string native_key, std::optional<ByteRange> expected_range) {
   native_key_ = std::move(native_key);
   std::optional<ObjectInfo> info;
-  if (expected_range) {
+  is_popular_.reset();
+  download_.reset();
+  if (expected_range && !CheckPopularity(*expected_range)) {
     // The bytes of a large object would be dropped again, unless an earlier attempt has reserved their memory.
     RequestScope* scope = co_await CurrentScope();
     if (scope != nullptr && scope->GetMemory().GetSize() <= kMaxSmallReservation / 2 &&
@@ -101,6 +103,8 @@ Task<std::optional<ObjectInfo>> ObjectReader::ReadKey(std::string native_key, st
     download_range_ = *expected_range;
     if (download_) info = download_->download->GetInfo();
     if (download_) KeepDownloadIfReserved(scope, download_->first_chunk.size());
+  } else if (cache_ != nullptr) {
+    info = co_await cache_->heads.Head(storage_, native_key_);
   } else {
     info = co_await storage_.Head(native_key_);
   }
@@ -108,7 +112,24 @@ Task<std::optional<ObjectInfo>> ObjectReader::ReadKey(std::string native_key, st
     download_.reset();
     info = co_await legacy::ConfirmObject(storage_, std::move(info));
   }
+  if (info && cache_ != nullptr) payload_ = PayloadId::FromInfo(*info);
   co_return info;
+}
+
+bool ObjectReader::CheckPopularity(ByteRange range) {
+  if (!is_popular_) is_popular_ = cache_ != nullptr && cache_->payloads.RecordRead(native_key_, range);
+  return *is_popular_;
+}
+
+Task<bool> ObjectReader::LoadCachedParts() {
+  if (!is_popular_.value_or(false) || payload_.size == 0) co_return false;
+  const ByteRange range{0, payload_.size};
+  const std::unique_ptr<PayloadCache::Reader> reader = co_await cache_->payloads.Open(storage_, payload_, range);
+  if (!reader) co_return false;
+  std::string manifest;
+  while (manifest.size() < range.length) manifest += co_await reader->Read();
+  parts_ = DecodeManifest(Bytes::FromString(std::move(manifest)));
+  co_return true;
 }
 
 Task<bool> ObjectReader::LoadParts() {
@@ -118,6 +139,8 @@ Task<bool> ObjectReader::LoadParts() {
     parts_ = DecodeManifest(download->first_chunk);
     co_return true;
   }
+  const bool is_cached = co_await LoadCachedParts();
+  if (is_cached) co_return true;
   const std::optional<Object> object = co_await storage_.Get(native_key_);
   if (!object || object->info.version != object_.version) co_return false;
   parts_ = DecodeManifest(object->data);
@@ -136,8 +159,18 @@ bool ObjectReader::KeepDownloadIfReserved(RequestScope* scope, size_t size) {
 Task<bool> ObjectReader::SelectRange(ByteRange range, size_t extra_memory_size) {
   unread_range_ = range;
   if (range.length == 0) co_return true;
-  const size_t memory_size =
-      std::min(range.length, kChunkSize) + object_.record.part_count * kMemorySizePerPart + extra_memory_size;
+  const size_t manifest_size = object_.record.part_count * kMemorySizePerPart;
+  memory_size_ = std::min(range.length, kChunkSize) + manifest_size + extra_memory_size;
+  is_popular_ = CheckPopularity(range) && cache_->payloads.CanHold(range.length);
+  if (*is_popular_ && object_.record.part_count == 0 && range.offset + range.length <= payload_.size) {
+    cached_download_ = co_await cache_->payloads.Open(storage_, payload_, range);
+    if (cached_download_) download_range_ = range;
+    if (cached_download_) co_return true;
+    is_popular_ = false;
+  }
+  if (cache_ != nullptr && !*is_popular_) cache_->payloads.RecordMiss(range.length);
+  // Cached bytes count toward the cache's capacity, so their readers leave the budget to other requests.
+  const size_t memory_size = *is_popular_ && manifest_size != 0 ? manifest_size : memory_size_;
   RequestScope* scope = co_await CurrentScope();
   if (!KeepDownloadIfReserved(scope, memory_size)) co_await ReserveMemory(storage_.GetExecutor(), memory_size);
   if (object_.record.part_count != 0) {
@@ -179,7 +212,15 @@ Task<> ObjectReader::OpenNextPart() {
   const uint64_t offset = unread_range_.offset - part_offset_;
   download_range_ = {unread_range_.offset, std::min(unread_range_.length, part.content.size - offset)};
   const ByteRange range{offset, download_range_.length};
-  download_ = co_await storage_.OpenDownload(GetPartDataKey(bucket_, object_.record.upload_id, part.data_id), range);
+  const PayloadId payload{GetPartDataKey(bucket_, object_.record.upload_id, part.data_id), part.content.size};
+  cached_download_.reset();
+  download_.reset();
+  if (is_popular_.value_or(false)) {
+    cached_download_ = co_await cache_->payloads.Open(storage_, payload, range);
+    if (cached_download_) co_return;
+    co_await ReserveMemory(storage_.GetExecutor(), memory_size_);
+  }
+  download_ = co_await storage_.OpenDownload(payload.key, range);
   if (download_) co_return;
   const std::optional<ObjectInfo> current = co_await storage_.Head(native_key_);
   if (RefersToUpload(current, object_.record.upload_id)) {
@@ -191,10 +232,15 @@ Task<> ObjectReader::OpenNextPart() {
 Task<std::string_view> ObjectReader::Read() {
   if (unread_range_.length == 0) co_return std::string_view();
   if (download_range_.length == 0) co_await OpenNextPart();
-  OpenedDownload& download = download_.value();
-  current_chunk_ = std::exchange(download.first_chunk, Bytes());
-  if (current_chunk_.empty()) current_chunk_ = co_await storage_.ReadChunk(*download.download);
-  const std::string_view data = current_chunk_.view().substr(0, download_range_.length);
+  std::string_view data;
+  if (cached_download_) {
+    data = co_await cached_download_->Read();
+  } else {
+    OpenedDownload& download = download_.value();
+    current_chunk_ = std::exchange(download.first_chunk, Bytes());
+    if (current_chunk_.empty()) current_chunk_ = co_await storage_.ReadChunk(*download.download);
+    data = current_chunk_.view().substr(0, download_range_.length);
+  }
   if (data.empty()) ThrowShortObject();
   for (ByteRange* range : {&download_range_, &unread_range_}) {
     range->offset += data.size();

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "gateway/buckets/bucket_catalog.h"
+#include "gateway/cache/object_cache.h"
 #include "gateway/http/date.h"
 #include "gateway/s3_request.h"
 #include "gateway/text.h"
@@ -41,11 +42,13 @@ Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatal
 class ObjectReader final : public ByteSource {
  public:
   // Reads the object's record and, in the same round trip, the start of `expected_range`. Throws NoSuchKey,
-  // NoSuchVersion or DeleteMarkerError.
+  // NoSuchVersion or DeleteMarkerError. With `cache`, the record of a popular object comes without bytes, so an
+  // object that is replaced all the time needs an attempt without it.
   static Task<std::unique_ptr<ObjectReader>> Open(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
-                                                  std::optional<ByteRange> expected_range);
+                                                  std::optional<ByteRange> expected_range,
+                                                  ObjectCache* cache = nullptr);
 
-  explicit ObjectReader(Storage& storage) : storage_(storage) {}
+  ObjectReader(Storage& storage, ObjectCache* cache) : storage_(storage), cache_(cache) {}
 
   const StoredObject& GetObject() const { return object_; }
   // The object's own native key, and the native version that it had.
@@ -59,7 +62,7 @@ class ObjectReader final : public ByteSource {
   // These two return false if the object was replaced after Open. Start again from Open then.
   Task<bool> LoadParts();
   // Selects the bytes that Read yields, once. Requires: `range` lies within the object. It reserves the request's
-  // memory, with `extra_memory_size` for whatever consumes the bytes.
+  // memory, with `extra_memory_size` for whatever consumes the bytes, which must be 0 if there is a cache.
   Task<bool> SelectRange(ByteRange range, size_t extra_memory_size = 0);
 
   Task<std::string_view> Read() override;
@@ -70,23 +73,31 @@ class ObjectReader final : public ByteSource {
   // Follows a pointer, or goes to the version that `name` has.
   Task<ReadResult> ReadRecord(const ObjectName& name, std::optional<ByteRange> expected_range);
   Task<std::optional<ObjectInfo>> ReadKey(std::string native_key, std::optional<ByteRange> expected_range);
+  // Returns whether the read of `range` uses the cache. The first call for a native key decides that.
+  bool CheckPopularity(ByteRange range);
+  Task<bool> LoadCachedParts();
   bool KeepDownloadIfReserved(RequestScope* scope, size_t size);
   // Drops the first `size` bytes of `download_`. Returns false if its version is gone.
   Task<bool> SkipBytes(uint64_t size);
   Task<> OpenNextPart();
 
   Storage& storage_;
+  ObjectCache* const cache_;
   BucketIdentity bucket_;
   std::string object_key_;
   Version object_key_version_;
   std::optional<Version> version_id_;
   std::string native_key_;  // Of the record with the payload.
+  PayloadId payload_;       // Of that record, if there is a cache.
+  std::optional<bool> is_popular_;
   StoredObject object_;
   Manifest parts_;
   size_t part_index_ = 0;
   uint64_t part_offset_ = 0;  // Of `parts_[part_index_]` in the object.
+  size_t memory_size_ = 0;    // What the request must have reserved while it has a `download_`.
   std::optional<OpenedDownload> download_;
-  ByteRange download_range_;  // What `download_` has not yet yielded, in the object's offsets.
+  std::unique_ptr<PayloadCache::Reader> cached_download_;  // Takes the place of `download_`.
+  ByteRange download_range_;  // What the download has not yet yielded, in the object's offsets.
   ByteRange unread_range_;
   Bytes current_chunk_;
 };

@@ -14,6 +14,11 @@ std::optional<ByteRange> PredictRange(const S3Request& request, const std::optio
   return range ? range->Resolve(ByteRange().length) : ByteRange();
 }
 
+// Most revalidations end with 304, so they fetch no bytes with the record. The others take one more round trip.
+bool IsRevalidation(const S3Request& request) {
+  return request.FindHeader("if-none-match") || request.FindHeader("if-modified-since");
+}
+
 // Returns the range to fetch with the record after `attempt` lost the version of which it had selected `range`. The
 // next version may have another size, so the margin grows until it covers any object.
 ByteRange WidenRange(ByteRange range, int attempt) {
@@ -100,6 +105,7 @@ Task<std::unique_ptr<ObjectReader>> OpenObject(Context& context, std::optional<B
     bool loaded = true;
     if (with_parts) loaded = co_await reader->LoadParts();
     if (loaded) co_return reader;
+    context.cache = nullptr;
   }
   ThrowTooManyConflicts();
 }
@@ -111,7 +117,7 @@ Task<HttpResponse> HandleGetObject(Context& context) {
   const std::optional<RangeHeader> range = ParseRange(request.FindHeader("range").value_or(""));
   const std::optional<uint32_t> part_number = FindPartNumber(request);
   if (range && part_number) throw S3Error(kInvalidRequest, "A request cannot have both Range and partNumber.");
-  std::optional<ByteRange> expected_range = PredictRange(request, range);
+  std::optional<ByteRange> expected_range = IsRevalidation(request) ? std::nullopt : PredictRange(request, range);
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     std::unique_ptr<ObjectReader> reader = co_await OpenObject(context, expected_range, part_number.has_value());
     const StoredObject& object = reader->GetObject();
@@ -145,6 +151,7 @@ Task<HttpResponse> HandleGetObject(Context& context) {
       const std::optional<ByteRange> fixed_range =
           range && selection.partial ? PredictRange(request, range) : std::nullopt;
       expected_range = fixed_range.value_or(WidenRange(selection.range, attempt));
+      context.cache = nullptr;
       continue;
     }
     response.stream = std::move(reader);

@@ -80,6 +80,11 @@ void AddServeCommand(CommandLine& command_line) {
           "--memory-budget-mib", [options](size_t size) { options->memory_budget_size = size << 20; },
           "Memory for connections and requests (default: a third of the process's limit)")
       ->check(CLI::Range(16, 1 << 24));
+  command
+      .add_option_function<size_t>(
+          "--cache-mib", [options](size_t size) { options->cache_size = size << 20; },
+          "Memory for popular objects, or 0 (default: a quarter of the memory budget, at most 1024)")
+      ->check(CLI::Range(0, 1 << 24));
   command.add_option("--max-connections", server.max_connections, "Further connections are answered with SlowDown")
       ->check(CLI::Range(1, 1'000'000))
       ->capture_default_str();

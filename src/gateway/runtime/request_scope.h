@@ -42,6 +42,11 @@ class RequestScope final : public CancellationScope {
   bool has_progress_ = false;
 };
 
+// Throws ServiceUnavailable unless `cause`, the result of a wait, is OK.
+inline void ThrowIfCancelled(const Status& cause) {
+  if (!cause.ok()) throw S3Error(kServiceUnavailable, "{}: {}", DescribeStatusCode(cause.code()), cause.message());
+}
+
 // Awaiting it stores the coroutine in `waiter`, for other code to take out and resume. If the coroutine's scope is
 // cancelled first, it clears `waiter` and throws ServiceUnavailable.
 class CancellableWait final : public std::suspend_always, private Cancellable {
@@ -60,7 +65,7 @@ class CancellableWait final : public std::suspend_always, private Cancellable {
 
   void await_resume() {
     LeaveScope();
-    if (!cause_.ok()) throw S3Error(kServiceUnavailable, "{}: {}", DescribeStatusCode(cause_.code()), cause_.message());
+    ThrowIfCancelled(cause_);
   }
 
  private:

@@ -1,4 +1,4 @@
-// A closed-loop S3 load generator for any endpoint: one thread and one connection for each concurrent request.
+// An S3 load generator for any endpoint: one thread and one connection for each concurrent request.
 // It signs with Signature V4, payload hash included, and verifies every byte that it reads. tests/s3/benchmark.py runs
 // it.
 
@@ -6,7 +6,9 @@
 #include <netinet/tcp.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <random>
 #include <thread>
 
@@ -33,6 +35,8 @@ struct Options {
   size_t object_count = 10'000;
   size_t object_size = 4096;
   double seconds = 5;
+  double rate = 0;  // Of all connections; 0 for a closed loop.
+  bool is_uniform = false;
 };
 
 class Connection {
@@ -106,7 +110,7 @@ class Connection {
 };
 
 // PUT writes new objects in order: at least `object_count`, and on until the time ends. GET draws from the first
-// `object_count`, with a probability that is inversely proportional to the index.
+// `object_count`, with a probability that is inversely proportional to the index unless `is_uniform`.
 void RunLoad(const Options& options) {
   std::vector<Connection> connections;
   connections.reserve(options.connection_count);
@@ -114,20 +118,40 @@ void RunLoad(const Options& options) {
   const TimePoint start = std::chrono::steady_clock::now();
   const auto get_seconds = [start] { return ToSeconds(std::chrono::steady_clock::now() - start); };
   std::atomic<uint64_t> request_count = 0;
+  std::mutex mutex;
+  std::vector<double> all_latencies;
   const auto run_connection = [&](size_t seed) {
-    std::mt19937_64 random(seed);
+    std::mt19937_64 random(seed + (options.object_count << 16));
     std::uniform_real_distribution<double> exponent(0, 1);
     const bool is_put = options.method == "PUT";
-    while (get_seconds() < options.seconds || (is_put && request_count < options.object_count)) {
+    std::vector<double> latencies;
+    for (double due_time = 0; get_seconds() < options.seconds || (is_put && request_count < options.object_count);) {
+      if (options.rate > 0) {
+        due_time += std::exponential_distribution(options.rate / static_cast<double>(connections.size()))(random);
+        if (due_time >= options.seconds) break;
+        std::this_thread::sleep_until(start + std::chrono::duration<double>(due_time));
+      }
       const uint64_t index = request_count++;
-      const auto rank = static_cast<uint64_t>(std::pow(options.object_count + 1, exponent(random)));
+      const auto rank = options.is_uniform
+                            ? 1 + (random() % options.object_count)
+                            : static_cast<uint64_t>(std::pow(options.object_count + 1, exponent(random)));
+      const double start_time = get_seconds();
       connections[seed].RunRequest(is_put ? index : std::min(rank, options.object_count) - 1);
+      latencies.push_back(get_seconds() - start_time);
     }
+    const std::lock_guard lock(mutex);
+    all_latencies.insert(all_latencies.end(), latencies.begin(), latencies.end());
   };
   std::vector<std::jthread> threads;
   for (size_t index = 0; index < connections.size(); ++index) threads.emplace_back(run_connection, index);
   threads.clear();
-  fmt::print("{{\"requests\": {}, \"seconds\": {:.3f}}}\n", request_count.load(), get_seconds());
+  const double seconds = get_seconds();
+  std::ranges::sort(all_latencies);
+  const auto get_percentile_ms = [&](size_t percent) {
+    return all_latencies.empty() ? 0 : 1000 * all_latencies[all_latencies.size() * percent / 100];
+  };
+  fmt::print("{{\"requests\": {}, \"seconds\": {:.3f}, \"p50_ms\": {:.3f}, \"p99_ms\": {:.3f}}}\n",
+             request_count.load(), seconds, get_percentile_ms(50), get_percentile_ms(99));
 }
 
 }  // namespace
@@ -146,6 +170,8 @@ int main(int argc, char** argv) {
   parser.add_option("--objects", options.object_count)->check(CLI::PositiveNumber);
   parser.add_option("--size", options.object_size)->check(CLI::Range(8, 1 << 30));
   parser.add_option("--seconds", options.seconds);
+  parser.add_option("--rate", options.rate, "Requests a second, at random times; the default is a closed loop");
+  parser.add_flag("--uniform", options.is_uniform, "GET all objects equally often");
   CLI11_PARSE(parser, argc, argv);
   kaskade::gateway::RunLoad(options);
 }

@@ -93,6 +93,9 @@ GatewayProcess::GatewayProcess(Environment& environment, ClusterModel& cluster, 
                 .page_size = environment.scenario.max_page_size,
                 .range_count = environment.scenario.range_count},
                [this] { return LoadRules(); }) {
+  if (const Scenario& scenario = environment.scenario; scenario.cache_size != 0) {
+    shared_state_.cache = std::make_unique<gateway::ObjectCache>(scenario.cache_size, scenario.cache_block_size);
+  }
   KASKADE_TRACE(environment_, "g{}{} starts with a clock error of {} s", id, is_released ? " of release 0.2.0" : "",
                 ToSeconds(clock_error_));
 }

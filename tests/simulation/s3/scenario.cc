@@ -101,6 +101,15 @@ void DrawVersioning(KeyedRandom& random, Scenario& scenario) {
   AddActions(scenario, weight * random.DrawOneOf({0, 1, 4}), {kDeleteVersion});
 }
 
+// The smallest size holds a few blocks. Bodies have about ten bytes, apart from the large ones.
+void DrawCache(KeyedRandom random, Scenario& scenario) {
+  scenario.cache_size = random.DrawOneOf({0, 2000, 16'000, 16'000'000});
+  scenario.cache_block_size = scenario.large_body_probability != 0 ? 100'000 : random.DrawOneOf({3, 8, 1000});
+  if (scenario.cache_size != 0 && random.DrawFlag(0.1)) {
+    AddActions(scenario, scenario.actions.size() / 2, {Action::kGetObject, Action::kGetObject, Action::kPutObject});
+  }
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint32_t seed) {
@@ -139,6 +148,7 @@ Scenario DrawScenario(uint32_t seed) {
     scenario.request_gap = std::max(scenario.request_gap, scenario.day_length / fork.DrawOneOf({1, 4, 16}));
     AddActions(scenario, 1 + scenario.actions.size() / 8, {kSetLifecycle, kPutObject});
   }
+  DrawCache(random.Fork("cache"), scenario);
   return scenario;
 }
 

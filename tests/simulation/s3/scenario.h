@@ -29,7 +29,9 @@ struct Scenario {
   gateway::SweepOptions sweep;
   Duration day_length{};       // Of lifecycle rules; 0 if no request sets any.
   uint32_t max_page_size = 0;  // Of a native listing.
-  uint32_t range_count = 0;    // Of the delayed cursors.
+  uint32_t cache_size = 0;     // Of each gateway; 0 for no cache.
+  uint32_t cache_block_size = 0;
+  uint32_t range_count = 0;  // Of the delayed cursors.
 
   // Gateways of release 0.2.0 get the first requests that write uploads, and then half of them for the overlap. The new
   // ones start their background jobs with the overlap.

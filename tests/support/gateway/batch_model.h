@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "kaskade/client.h"
 
 namespace kaskade::gateway {
@@ -110,7 +111,7 @@ inline Result<Version> ApplyNativeWrite(NativeObjects& objects, const NativeWrit
     if (record.is_delete) continue;
     const Bytes data = &record == &records.back() ? write.data.value_or(Bytes()) : Bytes();
     const uint64_t modified_unix_us = record.options.modified_unix_us != 0 ? record.options.modified_unix_us : unix_us;
-    objects[key] = {{key, version, data.size(), 0, modified_unix_us, record.metadata}, data};
+    objects[key] = {{key, version, data.size(), ComputeCrc32c(data.view()), modified_unix_us, record.metadata}, data};
   }
   for (const SideRecord& record : records)
     garbage_keys.erase(GetMetadataValue(record.metadata, kGarbageKeyMetadataName));
