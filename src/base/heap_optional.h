@@ -31,6 +31,8 @@ class HeapOptional {
   T& emplace() { return *(value_ = std::make_unique<T>()); }
   void reset() { value_.reset(); }
 
+  bool operator==(const HeapOptional& other) const { return *this && other ? **this == *other : !*this && !other; }
+
  private:
   std::unique_ptr<T> value_;
 };

@@ -15,10 +15,14 @@
 
 namespace kaskade {
 
+inline constexpr uint32_t kDefaultWeight = 100;
+
 struct NodeRecord {
   std::string address;  // "host:port", for TCP and UDP. Empty if this ID is unused.
   std::string rack;
-  uint32_t weight = 0;          // 0 from when an operator gives up or removes its store until its next boot.
+  // Its share in percent of what its disk's size gives it. 0 from when an operator gives up or removes its store until
+  // its next boot.
+  uint32_t weight = 0;
   uint32_t generation = 0;      // Of its store; starts at 1.
   Incarnation incarnation = 0;  // The epoch of its latest boot.
   bool up = false;
@@ -26,7 +30,10 @@ struct NodeRecord {
   bool evicted = false;  // It has been down for so long that primaries drop it from their voters.
   bool slow = false;     // Its disk is slow; it gets no primaries.
   bool full = false;     // Its disk is full.
+  // Its machine, from cluster version 3. A node without one counts as a host of its own.
+  Extension<std::string> host;
 
+  std::string_view GetHost() const { return host ? std::string_view(*host) : std::string_view(); }
   bool operator==(const NodeRecord&) const = default;
 };
 

@@ -7,6 +7,7 @@
 namespace kaskade {
 
 inline constexpr NodeId kMaxNodeCount = 65536;
+inline constexpr size_t kMaxNodeNameSize = 255;  // Of its address, rack and host.
 // Epochs, log indexes and timestamps are below this, so that sums of them cannot overflow.
 inline constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
 

@@ -18,13 +18,12 @@ Epoch FindNewestEpoch(const BootRequest& request) {
 }
 
 Status ValidateBootRequest(const BootRequest& request) {
-  constexpr size_t kMaxNameSize = 255;
   if (request.node >= kMaxNodeCount) {
     return MakeError(StatusCode::kInvalidArgument, "node ID {} is not below {}", request.node, kMaxNodeCount);
   }
   for (const auto& [name, value] : {std::pair("address", &request.address), std::pair("rack", &request.rack)}) {
-    if (value->empty() || value->size() > kMaxNameSize) {
-      return MakeError(StatusCode::kInvalidArgument, "the {} must have 1 to {} bytes", name, kMaxNameSize);
+    if (value->empty() || value->size() > kMaxNodeNameSize) {
+      return MakeError(StatusCode::kInvalidArgument, "the {} must have 1 to {} bytes", name, kMaxNodeNameSize);
     }
   }
   if (request.weight == 0) return MakeError(StatusCode::kInvalidArgument, "the weight must be positive");

@@ -161,6 +161,8 @@ class MonitorImpl final : public Monitor {
       reports_.HandleCopyLag(node, *lag);
     } else if (const auto* quarantine = std::get_if<QuarantineReport>(&message)) {
       reports_.HandleQuarantineReport(node, *quarantine);
+    } else if (auto* storage = std::get_if<StorageReport>(&message)) {
+      reports_.HandleStorageReport(node, std::move(*storage));
     } else if (const auto* batch = std::get_if<RowChangeBatch>(&message)) {
       for (const RowChangeRequest& request : batch->requests) planner_.HandleRowChangeRequest(node, request);
     } else if (const auto* terms = std::get_if<TermRequestBatch>(&message)) {

@@ -3,11 +3,13 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "monitor/monitor.h"
 #include "monitor/options.h"
 #include "monitor/state.h"
+#include "monitor/usage_table.h"
 #include "wire/quarantine_messages.h"
 
 namespace kaskade {
@@ -16,6 +18,7 @@ namespace kaskade {
 struct NodeObservation {
   NodeStatus status;  // The newest, without its groups.
   TimePoint status_time;
+  StorageReport storage;           // The newest, without its groups.
   Duration copy_lag{};             // From the CopyLagReport before `status`.
   Duration next_copy_lag{};        // From one after it.
   uint64_t quarantined_count = 0;  // From the QuarantineReport before `status`.
@@ -42,6 +45,10 @@ class ReportTable {
   void HandleStatus(NodeId node, NodeStatus&& status);
   void HandleCopyLag(NodeId node, const CopyLagReport& report);
   void HandleQuarantineReport(NodeId node, const QuarantineReport& report);
+  void HandleStorageReport(NodeId node, StorageReport&& report) {
+    usage_.HandleReport(node, std::exchange(report.groups, {}));
+    EditObservation(node).storage = std::move(report);
+  }
   // Call after `delta` is applied to the map.
   void HandleDelta(const MapDelta& delta);
 
@@ -94,6 +101,8 @@ class ReportTable {
   // of its failover may not have arrived.
   bool IsReportPending(GroupId group) const;
   GroupCounts CountGroups() const;
+  const UsageTable& GetUsage() const { return usage_; }
+  const GroupUsage* FindUsage(GroupId group) const { return usage_.Find(group); }
   // Returns how many missing objects were recently recovered in a second.
   double GetRecoveryRate() const;
 
@@ -126,6 +135,7 @@ class ReportTable {
   const Clock& clock_;
   const MonitorState& state_;
   std::vector<NodeObservation> nodes_;
+  UsageTable usage_{state_.map};
   std::vector<NodeId> unrecorded_failures_;
   boost::unordered_flat_map<GroupId, GroupReport> groups_;  // One for each group of the map.
   std::deque<RecoverySample> recovery_samples_;             // Objects recovered since each time, until the next.

@@ -32,6 +32,13 @@ struct FormerStore {
   bool operator==(const FormerStore&) const = default;
 };
 
+struct DiskProfile {
+  uint64_t capacity_bytes = 0;
+  uint32_t boot_weight = 0;  // The node's `--weight`. Only a change of it overrides `kaskade reweight`.
+
+  bool operator==(const DiskProfile&) const = default;
+};
+
 struct NodeLedger {
   // Rule O: from the BootRequest of the current incarnation. `store_id` 0 means that the current generation has had no
   // store yet.
@@ -44,6 +51,7 @@ struct NodeLedger {
   bool is_joining = false;      // It is new, and becomes `in` once no other new node has booted for a while.
   // Formats 1 and 2 lack the following.
   std::vector<FormerStore> former_stores;  // Those that rows may still name.
+  Extension<DiskProfile> disk;             // From cluster version 3.
 
   bool operator==(const NodeLedger&) const = default;
 };

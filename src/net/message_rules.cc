@@ -85,7 +85,7 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, InspectRequest>) return kAdminToNode | kMonitorToNode;
   if (kIsOneOf<T, FenceRequest, QuarantineRequest>) return kAdminToNode;
   if (kIsOneOf<T, QuarantineReply>) return kNodeToAdmin;
-  if (kIsOneOf<T, QuarantineReport>) return kNodeToMonitor;
+  if (kIsOneOf<T, QuarantineReport, StorageReport>) return kNodeToMonitor;
   if (kIsOneOf<T, InspectReply>) return kNodeToAdmin | kNodeToMonitor;
   if (kIsOneOf<T, AddressCheckRequest, AddressCheckReply>) return kNodeToMonitor | kMonitorToNode;
   if (kIsOneOf<T, OutdatedClientRequest>) return kAdminToMonitor | kAdminToNode;

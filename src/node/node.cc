@@ -15,6 +15,7 @@
 #include "node/map_follower.h"
 #include "node/primary_prober.h"
 #include "node/status_reporter.h"
+#include "node/storage_reporter.h"
 #include "replication/log/divergence.h"
 #include "replication/log/log.h"
 #include "store/reserved_groups.h"
@@ -167,7 +168,10 @@ class NodeImpl final : public Node, private ControlPlane {
       if (data_service_ && from_monitor && is_diverged) RestartAfterDivergence();
     } else if (const auto* status = std::get_if<StatusRequest>(&message)) {
       map_follower_.ExpectEpoch(status->map_epoch);
-      if (data_service_) reporter_->AnswerStatusRequest(sender);
+      if (data_service_) {
+        storage_reporter_->SendReport({sender});
+        reporter_->AnswerStatusRequest(sender);
+      }
     } else if (const auto* beacon = std::get_if<RelayedBeacon>(&message)) {
       if (from_monitor) ForwardBeacon(sender, *beacon);
     } else if (const auto* inspect = std::get_if<InspectRequest>(&message); inspect != nullptr && data_service_) {
@@ -194,10 +198,15 @@ class NodeImpl final : public Node, private ControlPlane {
       exit_status_ = cause.AddContext("the monitors reject this node");
   }
 
+  StorageReport MakeStorageReport() const {
+    return {.boot_nonce = boot_nonce_, .host = options_.host, .capacity_bytes = store_.GetStatistics().capacity_bytes};
+  }
+
   TimePoint PollBoot() {
     if (clock_.now < next_boot_request_time_) return next_boot_request_time_;
     const StoreIdentity identity = store_.GetIdentity();
     SendToMonitors(witness_.GetStatus());
+    SendToMonitors(MakeStorageReport());
     SendToMonitors(BootRequest{.node = options_.id,
                                .address = options_.address,
                                .rack = options_.rack,
@@ -221,6 +230,7 @@ class NodeImpl final : public Node, private ControlPlane {
       epoch_mark_.SyncEpochAfterDelay(GetMap().epoch, options_.epoch_mark_delay);
       reporter_->CheckStatus();
     }
+    if (storage_reporter_) deadline = std::min(deadline, storage_reporter_->Poll());
     return stop_deadline_ ? std::min(deadline, PollStop()) : deadline;
   }
 
@@ -311,6 +321,7 @@ class NodeImpl final : public Node, private ControlPlane {
     prober_.emplace(options_.takeover_trigger, clock_, map, network_, *data_service_,
                     [this](NodeId node) { SuspectNode(node); });
     reporter_.emplace(options_, incarnation_, clock_, map, store_, epoch_mark_, *detector_, *data_service_, network_);
+    storage_reporter_.emplace(options_, MakeStorageReport(), clock_, map, store_, *data_service_, network_);
   }
 
   TimePoint PollStop() {
@@ -350,6 +361,7 @@ class NodeImpl final : public Node, private ControlPlane {
   std::unique_ptr<DataService> data_service_;  // Set once the map has reached `incarnation_` (rule B).
   std::optional<PrimaryProber> prober_;        // Set together with `data_service_`.
   std::optional<StatusReporter> reporter_;     // Likewise.
+  std::optional<StorageReporter> storage_reporter_;
 
   std::optional<TimePoint> stop_deadline_;
   TimePoint control_deadline_;  // Until then a Poll for the data path touches none of the state above.

@@ -5,6 +5,7 @@
 
 #include "base/types.h"
 #include "liveness/options.h"
+#include "map/cluster_map.h"
 #include "replication/options.h"
 
 namespace kaskade {
@@ -29,7 +30,8 @@ struct NodeOptions {
   NodeId id = 0;
   std::string address;
   std::string rack;
-  uint32_t weight = 100;
+  std::string host;
+  uint32_t weight = kDefaultWeight;
   uint32_t monitor_count = 0;
   uint64_t seed = 0;  // Must differ for each process: it is the boot nonce.
 

@@ -89,7 +89,9 @@ using MessageVariant = std::variant<
     // index_messages.h
     IndexListRequest, IndexListReply, IndexStatusRequest, IndexStatusReply,
     // group_messages.h
-    PayloadFloorNotice, VerificationRequest, VerificationReply>;
+    PayloadFloorNotice, VerificationRequest, VerificationReply,
+    // monitor_messages.h
+    StorageReport>;
 
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.

@@ -245,6 +245,10 @@ class Validator {
     RequireCounters(status.incarnation, status.map_epoch, status.newest_row_version);
   }
 
+  void CheckRules(const StorageReport& report) {
+    Require(report.host.size() <= kMaxNodeNameSize, "a host name exceeds 255 bytes");
+  }
+
   void CheckRules(const WitnessBallot& ballot) { RequireCounters(ballot.round); }
   void CheckRules(const WitnessStatus& status) { RequireCounters(status.epoch); }
 

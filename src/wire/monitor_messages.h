@@ -63,6 +63,24 @@ struct CopyLagReport {
   uint32_t lag_us = 0;
 };
 
+// The size of one copy of a group, as its primary last counted it.
+struct GroupUsage {
+  GroupId group = 0;
+  uint64_t bytes = 0;  // Of payloads and records, without garbage.
+  uint64_t object_count = 0;
+  uint64_t largest_hash_object_count = 0;  // The most objects with one key hash, which no split separates.
+
+  bool operator==(const GroupUsage&) const = default;
+};
+
+// Precedes each BootRequest, and is then repeated every few seconds.
+struct StorageReport {
+  uint64_t boot_nonce = 0;  // As in the BootRequest.
+  std::string host;
+  uint64_t capacity_bytes = 0;
+  std::vector<GroupUsage> groups;  // Those that it leads and has counted, from cluster version 3.
+};
+
 // The gauge of an InspectReply that counts the requested groups that wait for a sync.
 inline constexpr const char* kUnsyncedGroupsGauge = "unsynced_groups";
 // Occurs once for each requested group that lacks the payload of an uncommitted entry. Its value is the group.

@@ -123,6 +123,7 @@ std::vector<std::string> ClusterLayout::BuildArguments(Component component) cons
     add_option("--id", std::to_string(component.index));
     add_option("--address", GetAddress(component));
     add_option("--rack", std::to_string(GetRack(component)));
+    add_option("--host", std::to_string(component.index));
     add_option("--data", GetDataDirectory(component));
     add_option("--proof-file", GetProofFile(component));
     if (capacity_bytes != 0) add_option("--capacity-bytes", std::to_string(capacity_bytes));

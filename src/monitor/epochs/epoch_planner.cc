@@ -5,6 +5,7 @@
 
 #include "map/quorum.h"
 #include "monitor/former_stores.h"
+#include "monitor/placement/disk_policy.h"
 #include "monitor/placement/primary_policy.h"
 #include "monitor/placement/stand_in_policy.h"
 #include "monitor/placement/target_policy.h"
@@ -140,11 +141,13 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
     next_boot_epoch_time_ = clock_.now + options_.boot_epoch_interval;
     node_policy_.ApplyReturns(*builder);
     node_policy_.ApplyBoots(*builder, admitted_boots_, is_cold_start_);
+    RecordDisks(*builder, reports_);
     PlaceInitialGroups(*builder, options_);
   }
   const bool runs_background = is_background_due && (!has_failure || clock_.now >= background_deadline_);
   if (runs_background) background_deadline_ = kNever;
   const bool runs_policy = runs_background && clock_.now >= next_policy_time_;
+  if (runs_policy && !is_boot_due) RecordDisks(*builder, reports_);
   if (runs_policy) node_policy_.ApplyTimers(*builder);
   ReinstateReturnedStores(*builder);
   AppointPrimaries(*builder, reports_, options_);

@@ -216,6 +216,11 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   std::vector<GroupHealth> CollectHealth() const override { return groups_.health(); }
 
+  std::optional<LogIndex> FindAppliedIndex(GroupId id) const override {
+    const Group* group = groups_.Find(id);
+    return group != nullptr && group->IsPrimary() ? std::optional(group->replica().log.commit_index()) : std::nullopt;
+  }
+
   uint64_t GetQuarantinedCount() const override { return context_.quarantine.GetReportedCount(); }
 
   Duration GetCopyLag() const override {

@@ -37,6 +37,8 @@ class DataService : public Actor, public TakeoverStarter {
 
   // Returns the health of the groups that this node leads, in group order.
   virtual std::vector<GroupHealth> CollectHealth() const = 0;
+  // Returns the index of the last applied entry of `group`, if this node leads it.
+  virtual std::optional<LogIndex> FindAppliedIndex(GroupId group) const = 0;
   // Returns an upper bound on the age of the commits that a complete copy in CollectHealth lacks.
   virtual Duration GetCopyLag() const = 0;
 

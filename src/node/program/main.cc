@@ -2,6 +2,7 @@
 
 #include <linux/mman.h>
 #include <sys/mman.h>
+#include <sys/utsname.h>
 
 #include <map>
 #include <memory>
@@ -29,6 +30,12 @@ void MapCodeOnHugePages() {
   char* const start = function - reinterpret_cast<uintptr_t>(function) % kHugePageSize;
   ::madvise(start, kHugePageSize, MADV_HUGEPAGE);
   ::madvise(start, kHugePageSize, MADV_COLLAPSE);
+}
+
+std::string GetHostName() {
+  utsname system{};
+  ::uname(&system);
+  return system.nodename;
 }
 
 // Succeeds if voters other than `node` hold every committed write that its salvage may lose.
@@ -71,8 +78,16 @@ void AddNodeCommand(CommandLine& command_line) {
   command.add_option("--address", options->node.address, "HOST:PORT on which others reach it, for TCP and UDP")
       ->required();
   command.add_option("--rack", options->node.rack, "Its failure domain; copies go to different racks")->required();
+  options->node.host = GetHostName();
+  command.add_option("--host", options->node.host, "Its machine; copies in one rack go to different hosts")
+      ->capture_default_str()
+      ->check([](const std::string& host) {
+        return host.empty() || host.size() > kMaxNodeNameSize ? "the host must have 1 to 255 bytes" : "";
+      });
   command.add_option("--data", options->data_directory, "Its data directory, created if absent")->required();
-  command.add_option("--weight", options->node.weight, "Its share of the groups, relative to other nodes")
+  command
+      .add_option("--weight", options->node.weight,
+                  "Its share of the data, in percent of what its disk's size gives it")
       ->capture_default_str();
   command.add_option("--capacity-bytes", options->capacity_bytes, "Disk space to use at most (default: all)");
   command.add_option("--client-memory-mb", options->client_memory_mb, "MiB that the buffers of all clients may hold")
