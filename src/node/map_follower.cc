@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/instrumentation.h"
+#include "map/ballot.h"
 
 namespace kaskade {
 
@@ -49,13 +50,17 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
     if (!decoded) return;
     const MapDelta& delta = decoded->delta;
     if (delta.epoch <= map_.epoch) continue;
+    if (sender.role == Role::kNode) {
+      if (delta.base_epoch != map_.epoch || delta.epoch != GetFollowingEpoch(map_.epoch)) return;
+      KASKADE_COVER("node.map_from_peer");
+    }
     // Rule E: the new epoch would replace the lost one in this node's claims.
     if (skips_known_row_(delta)) return;
     if (!map_.ApplyDelta(delta)) {
       KASKADE_COVER("node.map_gap");
       const bool was_current = fetch_deadline_ == kNever;
       ExpectEpoch(delta.epoch);
-      if (was_current) Subscribe(static_cast<uint32_t>(sender.id));
+      if (was_current && sender.role == Role::kMonitor) Subscribe(static_cast<uint32_t>(sender.id));
       return;
     }
     snapshot_.reset();

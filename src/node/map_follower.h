@@ -35,6 +35,8 @@ class MapFollower {
   // Records that `epoch` exists. The follower asks for it unless it arrives soon.
   void ExpectEpoch(Epoch epoch);
 
+  // From a node it takes only the epochs that directly follow its own, since that node's map may be of an abandoned
+  // history (rule E6).
   void HandleUpdate(PeerId sender, MapUpdate&& update);
   void HandleMonitorDisconnect(uint32_t monitor_index);
   TimePoint Poll();
@@ -42,6 +44,9 @@ class MapFollower {
   const ClusterMap& GetMap() const { return map_; }
   // Returns the answer to a MapRequest.
   MapUpdate MakeUpdate(Epoch known_epoch);
+  bool RetainsDeltasAfter(Epoch known_epoch) const {
+    return std::ranges::count(recent_deltas_, known_epoch, &RetainedDelta::base_epoch) != 0;
+  }
 
  private:
   struct RetainedDelta {

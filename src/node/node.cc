@@ -159,9 +159,11 @@ class NodeImpl final : public Node, private ControlPlane {
       // A monitor needs this node as a witness.
       if (detector_) from_monitor ? SuspectNode(hint->node) : SuspectPrimary(hint->node);
     } else if (const auto* request = std::get_if<MapRequest>(&message)) {
-      network_.Send(sender, map_follower_.MakeUpdate(request->known_epoch));
+      if (sender.role != Role::kNode || map_follower_.RetainsDeltasAfter(request->known_epoch))
+        network_.Send(sender, map_follower_.MakeUpdate(request->known_epoch));
     } else if (auto* update = std::get_if<MapUpdate>(&message)) {
-      if (detector_ && from_monitor) map_follower_.HandleUpdate(sender, std::move(*update));
+      if (detector_ && (from_monitor || (data_service_ && sender.role == Role::kNode)))
+        map_follower_.HandleUpdate(sender, std::move(*update));
     } else if (const auto* boot = std::get_if<BootReply>(&message)) {
       if (!detector_ && from_monitor && boot->boot_nonce == boot_nonce_) HandleBootReply(sender, *boot);
       const bool is_diverged = boot->outcome == BootReply::Outcome::kDiverged && boot->incarnation == incarnation_;

@@ -33,6 +33,19 @@ Group::Group(NodeContext& context, StoredGroup stored, const GroupRow& row)
   StartTerm(/*has_won_ballot=*/false);
 }
 
+Group::Group(const Group& parent, GroupId child, const GroupRow& row) : replica_(parent.replica_, child, row) {
+  if (KASKADE_PLANTED_BUG("learner_starts_empty") && !parent.replica_.IsVoter()) replica_.log.InstallSnapshot({});
+  StartTerm(/*has_won_ballot=*/false);
+  if (KASKADE_PLANTED_BUG("child_skips_peering") && std::exchange(peering_, nullptr))
+    primary_ = std::make_unique<Primary>(replica_, std::vector<Report>());
+}
+
+void Group::Retire() {
+  EndRole();
+  for (const HeldRequest& held : std::exchange(held_requests_, {}))
+    std::visit([&](const auto& request) { Refuse(held.client, request, ReplyCode::kNotServing); }, held.request);
+}
+
 void Group::HandleRow(const GroupRow& row) {
   if (!AddsToRow(replica_.row(), row)) return;
   const Term old_term = replica_.row().term;
@@ -312,7 +325,7 @@ void Group::HandleOffer(Offer& offer) {
   HandleReport(std::move(offer.report));
 }
 
-void Group::StartTerm(bool has_won_ballot) {
+void Group::EndRole() {
   if (const std::unique_ptr<Primary> former_primary = std::move(primary_)) {
     former_primary->writer.Interrupt();
     former_primary->read_barriers.Interrupt();
@@ -320,6 +333,10 @@ void Group::StartTerm(bool has_won_ballot) {
   follower_.reset();
   follower_may_answer_ = false;
   peering_.reset();
+}
+
+void Group::StartTerm(bool has_won_ballot) {
+  EndRole();
   Store& store = replica_.context.store;
   adopter_.Poll(/*is_known_unstarted=*/false);
   if (replica_.HasSerialStep(kSyncMap)) {
@@ -407,11 +424,15 @@ bool Group::Dispatch(PeerId client, Request&& request, TimePoint deadline) {
     held_requests_.push_back({client, std::forward<Request>(request), deadline});
     return false;
   }
-  using Reply = std::conditional_t<std::is_same_v<Request, ReadRequest>, ReadReply, WriteReply>;
-  const ReplyCode code =
-      disposition == Disposition::kHold && !has_room ? ReplyCode::kOverloaded : ReplyCode::kNotServing;
-  replica_.context.network.Send(client, Reply{replica_.MakeReplyHeader(request.header, code)});
+  Refuse(client, request,
+         disposition == Disposition::kHold && !has_room ? ReplyCode::kOverloaded : ReplyCode::kNotServing);
   return true;
+}
+
+template <typename Request>
+void Group::Refuse(PeerId client, const Request& request, ReplyCode code) const {
+  using Reply = std::conditional_t<std::is_same_v<Request, ReadRequest>, ReadReply, WriteReply>;
+  replica_.context.network.Send(client, Reply{replica_.MakeReplyHeader(request.header, code)});
 }
 
 TimePoint Group::PollBackfill() {

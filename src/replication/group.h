@@ -23,6 +23,11 @@ namespace kaskade {
 class Group {
  public:
   Group(NodeContext& context, StoredGroup stored, const GroupRow& row);
+  // Rule Y3: the leaf `child` that replaces `parent`. Requires: that is retired, and the store has forked it.
+  Group(const Group& parent, GroupId child, const GroupRow& row);
+
+  // Rule Y5: ends its role and answers all its requests. Only the constructor of a child may use it afterwards.
+  void Retire();
 
   // Merges `row` into its own.
   void HandleRow(const GroupRow& row);
@@ -84,6 +89,7 @@ class Group {
   enum class Disposition : uint8_t { kRun, kHold, kRefuse };
 
   void HandleOffer(Offer& offer);
+  void EndRole();
   void StartTerm(bool has_won_ballot);
   void HandleReport(Report&& report);
 
@@ -94,6 +100,8 @@ class Group {
   bool Run(PeerId client, WriteRequest&& request);
   template <typename Request>
   bool Dispatch(PeerId client, Request&& request, TimePoint deadline);
+  template <typename Request>
+  void Refuse(PeerId client, const Request& request, ReplyCode code) const;
   TimePoint PollHeldRequests();
   TimePoint PollBackfill();
 

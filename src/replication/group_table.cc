@@ -15,11 +15,21 @@ constexpr size_t kSweepBatchSize = 256;
 }  // namespace
 
 Group& GroupTable::Add(StoredGroup stored, const GroupRow& row) {
-  const GroupId group = stored.group;
-  ids_.insert(std::lower_bound(ids_.begin(), ids_.end(), group), group);
-  Slot& slot = *(slots_[group] = std::make_unique<Slot>(context_, std::move(stored), row));
-  Wake(group);
-  return slot.group;
+  return AddSlot(std::make_unique<Slot>(context_, std::move(stored), row));
+}
+
+void GroupTable::Fork(GroupId parent, std::span<const GroupId> leaves) {
+  for (const GroupId leaf : leaves) AddSlot(std::make_unique<Slot>(*Find(parent), leaf, context_.map.groups[leaf]));
+  Remove(parent);
+}
+
+Group& GroupTable::AddSlot(std::unique_ptr<Slot> slot) {
+  Group& group = slot->group;
+  const GroupId id = group.replica().group;
+  ids_.insert(std::ranges::lower_bound(ids_, id), id);
+  slots_[id] = std::move(slot);
+  Wake(id);
+  return group;
 }
 
 void GroupTable::Remove(GroupId group) {
@@ -39,7 +49,8 @@ const Group* GroupTable::PrefetchGroup(GroupId group) const {
 
 ReplyHeader GroupTable::MakeReplyHeader(const RequestHeader& request, ReplyCode code) const {
   const ClusterMap& map = context_.map;
-  if (!map.groups.Contains(request.group)) return {request.tag, code, map.epoch};
+  if (!map.groups.Contains(request.group))
+    return {request.tag, map.groups.IsRetired(request.group) ? ReplyCode::kSplit : ReplyCode::kNotServing, map.epoch};
   const Group* group = Find(request.group);
   return kaskade::MakeReplyHeader(request, code, group != nullptr ? group->row() : map.groups[request.group],
                                   map.epoch);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <queue>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -22,6 +23,8 @@ class GroupTable {
   explicit GroupTable(NodeContext& context) : context_(context) {}
 
   Group& Add(StoredGroup stored, const GroupRow& row);
+  // Replaces `parent` by its `leaves` in the map. Requires: see the constructor of a child Group.
+  void Fork(GroupId parent, std::span<const GroupId> leaves);
   void Remove(GroupId group);
   Group* Find(GroupId group) const {
     const auto found = slots_.find(group);
@@ -32,7 +35,8 @@ class GroupTable {
   // In ascending order.
   const std::vector<GroupId>& ids() const { return ids_; }
 
-  // Returns a header with the newest row that this node knows, or without a row for an unknown group.
+  // Returns a header with the newest row that this node knows. For a group that is no leaf of the map it has no row,
+  // and kSplit or kNotServing in place of `code`, so that nobody takes it for a denial.
   ReplyHeader MakeReplyHeader(const RequestHeader& request, ReplyCode code) const;
 
   // Of the groups that this node leads, as of their latest poll, in group order.
@@ -49,6 +53,7 @@ class GroupTable {
  private:
   struct Slot {
     Slot(NodeContext& context, StoredGroup stored, const GroupRow& row) : group(context, std::move(stored), row) {}
+    Slot(const Group& parent, GroupId child, const GroupRow& row) : group(parent, child, row) {}
 
     Group group;
     bool woken = false;
@@ -59,6 +64,7 @@ class GroupTable {
   };
   using Timer = std::pair<TimePoint, GroupId>;
 
+  Group& AddSlot(std::unique_ptr<Slot> slot);
   Slot* FindSlot(GroupId group) const;
   void SweepNextBatch();
   void PollSlot(GroupId group, Slot& slot);

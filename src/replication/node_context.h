@@ -85,6 +85,7 @@ struct DataCounters {
   uint64_t takeovers = 0;          // Ballots that this node has won from another primary.
   uint64_t depositions = 0;        // Terms that it has lost to a ballot of another voter.
   uint64_t voter_changes = 0;
+  uint64_t forks = 0;  // Running groups that it has replaced by their leaves.
   uint64_t catch_ups = 0;
   uint64_t catch_up_records = 0;
   uint64_t forwarded_bytes = 0;
@@ -124,7 +125,7 @@ struct NodeContext {
   // The nodes that have sent no bulk reply since a catch-up request timed out, with the time for the next request.
   std::map<NodeId, TimePoint> silent_sources;
   PeerCredits peer_credits;
-  Quarantine quarantine{store, clock};
+  Quarantine quarantine{store, clock, map};
   ModificationClock modification_clock{clock};
 };
 

@@ -18,6 +18,30 @@ Replica::Replica(NodeContext& node_context, StoredGroup stored, GroupRow row)
   if (!context.store.ListUnusedBlobs(group).empty()) upload_time = now();
 }
 
+Replica::Replica(const Replica& parent, GroupId child, GroupRow row)
+    : context(parent.context),
+      group(child),
+      log(parent.log, child),
+      download_time(parent.download_time),
+      upload_time(parent.upload_time),
+      log_only(parent.log_only ? std::make_unique<LogOnlyState>(*parent.log_only) : nullptr),
+      has_joined_since_boot(parent.has_joined_since_boot),
+      payload_floor(parent.payload_floor),
+      diverged_lineage(parent.diverged_lineage),
+      former_holders(parent.former_holders),
+      row_(parent.row_),
+      acknowledged_(parent.acknowledged_),
+      has_caught_up_(parent.has_caught_up_),
+      admitted_term_(parent.admitted_term_),
+      promised_term_(parent.promised_term_),
+      superseded_promise_(parent.superseded_promise_),
+      required_sequence_(parent.required_sequence_),
+      has_unsynced_repairs_(parent.has_unsynced_repairs_),
+      repair_sequence_(parent.repair_sequence_) {
+  if (KASKADE_PLANTED_BUG("fork_completes_log_only_copy")) log_only.reset();
+  SetRow(std::move(row));
+}
+
 bool Replica::IsAwaitingSync() const {
   return log.IsAwaitingSync() || context.store.GetDurableSequence() < std::max(required_sequence_, repair_sequence_);
 }

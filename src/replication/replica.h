@@ -16,6 +16,8 @@ namespace kaskade {
 class Replica {
  public:
   Replica(NodeContext& node_context, StoredGroup stored, GroupRow row);
+  // Rule Y4: the descendant `child` of `parent`, as after a change of term to `row`.
+  Replica(const Replica& parent, GroupId child, GroupRow row);
 
   TimePoint now() const { return context.clock.now; }
   const GroupOptions& options() const { return context.options; }
@@ -115,6 +117,8 @@ class Replica {
 
   ReplyHeader MakeReplyHeader(const RequestHeader& request, ReplyCode code = ReplyCode::kOk) const {
     if (code != ReplyCode::kOk) ++context.counters.refused_requests;
+    if (code == ReplyCode::kNotServing && context.map.groups.IsRetired(group))
+      return {request.tag, ReplyCode::kSplit, context.map.epoch};
     return kaskade::MakeReplyHeader(request, code, row_, context.map.epoch);
   }
 

@@ -49,4 +49,23 @@ void EraseUnprovenVersion(Store& store, GroupId group, const ObjectRecord& versi
   store.EraseRecord(kUnprovenGroup, MakeRecordKey(group, version));
 }
 
+void MoveUnprovenVersions(Store& store, GroupId group,
+                          const std::function<std::optional<GroupId>(std::string_view key)>& find_owner) {
+  constexpr size_t kPageSize = 1024;
+  for (std::string cursor;;) {
+    const std::vector<ObjectRecord> records =
+        store.ScanByKey(kUnprovenGroup, MakeGroupPrefix(group), cursor, kPageSize);
+    for (const ObjectRecord& record : records) {
+      const ObjectRecord version = Decode<ObjectRecord>(record.metadata).value();
+      if (const std::optional<GroupId> owner = find_owner(version.key)) {
+        store.InstallRecord(kUnprovenGroup, MakeUnprovenRecord(*owner, version, record.position.index),
+                            /*replace_newer=*/true);
+      }
+      store.EraseRecord(kUnprovenGroup, record.key);
+    }
+    if (records.size() < kPageSize) return;
+    cursor = records.back().key;
+  }
+}
+
 }  // namespace kaskade

@@ -18,6 +18,9 @@ std::vector<ObjectRecord> ScanUnprovenVersions(Store& store, GroupId group, LogI
 // Returns the version that is `record`, or that is its payload without a term.
 std::optional<ObjectRecord> FindUnprovenVersion(Store& store, GroupId group, const ObjectRecord& record);
 void EraseUnprovenVersion(Store& store, GroupId group, const ObjectRecord& version);
+// Lists each version of `group` under the group that `find_owner` returns for its key instead, or drops it.
+void MoveUnprovenVersions(Store& store, GroupId group,
+                          const std::function<std::optional<GroupId>(std::string_view key)>& find_owner);
 
 // Whether `version` stands for a payload that the garbage collection of release 0244dab has moved.
 inline bool LacksChecksum(const ObjectRecord& version) { return version.position.term == 0 && version.crc32c == 0; }

@@ -5,10 +5,12 @@
 #include <set>
 
 #include "base/instrumentation.h"
+#include "node/data/early_messages.h"
 #include "node/data/lost_groups.h"
 #include "node/data/message_origin.h"
 #include "node/data/message_prefetch.h"
 #include "node/data/peer_index.h"
+#include "node/data/stored_fork.h"
 #include "objects/feed/feed_page_server.h"
 #include "objects/feed/feed_poll_server.h"
 #include "objects/listing/listing.h"
@@ -36,7 +38,6 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kMaxBackgroundMessages = 1024;
-constexpr size_t kMaxEarlyMessages = 1024;
 
 template <typename Body>
 concept GroupMessage = std::same_as<decltype(Body::header), GroupHeader>;
@@ -77,19 +78,14 @@ class DataServiceImpl final : public DataService, private GroupHost {
         next_sweep_time_(clock.now) {
     if (map.HasVersion(ClusterVersion::kUpgradedServers)) store.EnableCommitProofs();
     context_.quarantine.Load(recovered_groups);
+    FinishInterruptedForks(map.groups, store, recovered_groups);
     MarkUncertainBackfills(store, recovered_groups);
+    ForkStoredGroups(map.groups, store, recovered_groups);
     MarkLostGroups(map, self.node, store, recovered_groups);
     // A group that this node leads starts its peering in its constructor, which reads `disk_trust`.
-    disk_trust.Start(ListBootGroups(map, self.node, recovered_groups));
-    for (StoredGroup& stored : recovered_groups) {
-      // A map without this group cannot say that its data may go.
-      if (!map.groups.Contains(stored.group)) {
-        unmapped_groups_.push_back(std::move(stored));
-      } else {
-        const GroupRow& row = map.groups[stored.group];
-        groups_.Add(std::move(stored), row);
-      }
-    }
+    disk_trust.Start(ListBootGroups(map, self.node, recovered_groups), map.groups.GetTree());
+    unmapped_groups_ = std::move(recovered_groups);
+    LoadMappedGroups();
     for (const GroupId group : map.groups.GetIds()) ApplyMapRow(group);
   }
 
@@ -99,6 +95,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
         delta.epoch > GetFollowingEpoch(delta.base_epoch) && !KASKADE_PLANTED_BUG("admit_across_skip");
     if (delta.base_epoch == 0 || skips_epochs) context_.snapshot_epoch = delta.epoch;
     if (context_.map.HasVersion(ClusterVersion::kUpgradedServers)) context_.store.EnableCommitProofs();
+    const size_t leaf_count = context_.map.groups.GetCount();
+    if (std::exchange(leaf_count_, leaf_count) != leaf_count || delta.base_epoch == 0) ForkRetiredGroups();
     for (const RowChange& change : delta.rows) ApplyMapRow(change.group);
     for (const NodeChange& change : delta.nodes) {
       // After a partition its connections are in TCP's backoff.
@@ -107,7 +105,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
       if (change.record.up) context_.network.Connect(MakeNodePeer(change.node));
       ForEachGroupOf(change.node, [](Group& group) { group.HandleNodeChange(); });
     }
-    for (ReceivedMessage& early : std::exchange(early_messages_, {})) DispatchMessage(early.sender, early.message);
+    for (ReceivedMessage& early : early_messages_.TakeAll()) DispatchMessage(early.sender, early.message);
   }
 
   void HandleMessage(PeerId sender, Message&& message) override {
@@ -121,6 +119,12 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
   void DispatchMessage(PeerId sender, Message& message) {
+    const std::optional<GroupId> group = FindAddressedGroup(message);
+    if (!group || context_.map.groups.Contains(*group) || !DeferUntilSplit(sender, *group, message))
+      RunHandler(sender, message);
+  }
+
+  void RunHandler(PeerId sender, Message& message) {
     if (const uint64_t tag = GetBulkReplyTag(message); tag != 0) {
       uint64_t& answered_tag = context_.answered_tags[static_cast<NodeId>(sender.id)];
       answered_tag = std::max(answered_tag, tag);
@@ -204,10 +208,14 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   bool SkipsKnownRow(const MapDelta& delta) const override {
     const bool is_skip = delta.base_epoch == context_.map.epoch && delta.epoch > GetFollowingEpoch(delta.base_epoch);
-    if (!is_skip && delta.base_epoch != 0) return false;
+    if ((!is_skip && delta.base_epoch != 0) || groups_.ids().empty()) return false;
+    const GroupTree tree = context_.map.groups.GetTree();
     boost::unordered_flat_map<GroupId, const GroupRow*> new_rows;
     for (const RowChange& change : delta.rows) {
-      if (HoldsGroup(change.group)) new_rows[change.group] = &change.row;
+      // The row of a descendant stands for that of a retired group.
+      GroupId group = change.group;
+      while (!HoldsGroup(group) && !tree.IsRoot(group)) group = tree.GetParent(group);
+      if (HoldsGroup(group)) new_rows[group] = &change.row;
     }
     return std::ranges::any_of(groups_.ids(), [&](GroupId group) {
       return SkipsRow(delta, new_rows[group], groups_.Find(group)->row().version);
@@ -281,6 +289,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
                                     {"takeovers", counters.takeovers},
                                     {"depositions", counters.depositions},
                                     {"voter_changes", counters.voter_changes},
+                                    {"forks", counters.forks},
                                     {"catch_ups", counters.catch_ups},
                                     {"catch_up_records", counters.catch_up_records},
                                     {"forwarded_bytes", counters.forwarded_bytes},
@@ -370,7 +379,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     Group* group = groups_.Find(group_id);
     if (group != nullptr || is_named) control_plane_.RecordRow(row);
     if (group == nullptr) {
-      if (is_named) UpdatePeers(group_id, AddGroup(group_id, row));
+      if (is_named && !HasUnmappedDescendant(group_id)) UpdatePeers(group_id, groups_.Add({.group = group_id}, row));
       return;
     }
     group->HandleRow(row);
@@ -401,15 +410,71 @@ class DataServiceImpl final : public DataService, private GroupHost {
     context_.disk_trust.MarkTrusted(group_id);
   }
 
-  Group& AddGroup(GroupId group, const GroupRow& row) {
-    StoredGroup stored{.group = group};
-    const auto unmapped = std::find_if(unmapped_groups_.begin(), unmapped_groups_.end(),
-                                       [&](const StoredGroup& other) { return other.group == group; });
-    if (unmapped != unmapped_groups_.end()) {
-      stored = std::move(*unmapped);
-      unmapped_groups_.erase(unmapped);
+  // Rule Y3. The rows of the leaves follow in the same delta.
+  void ForkRetiredGroups() {
+    const LeafTable& rows = context_.map.groups;
+    context_.disk_trust.ForkRetiredGroups(rows);
+    for (const GroupId parent : std::vector(groups_.ids())) {
+      if (!rows.IsRetired(parent)) continue;
+      KASKADE_COVER("fork: a running group");
+      control_plane_.RecordEpoch(context_.map.epoch);
+      groups_.Find(parent)->Retire();
+      const std::vector<GroupId> leaves = ForkStoredGroup(rows, context_.store, parent);
+      groups_.Fork(parent, leaves);
+      peers_.RemoveGroup(parent);
+      blob_fetcher_.CancelGroup(parent);
+      stage_server_.ForkGroup(parent, leaves);
+      for (const GroupId leaf : leaves) RecoverPayloads(leaf, nullptr);
+      ++context_.counters.forks;
     }
-    return groups_.Add(std::move(stored), row);
+    if (unmapped_groups_.empty()) return;
+    control_plane_.RecordEpoch(context_.map.epoch);
+    ForkStoredGroups(rows, context_.store, unmapped_groups_);
+    LoadMappedGroups();
+  }
+
+  // A map without a group cannot say that its data may go, so the others stay in `unmapped_groups_`.
+  void LoadMappedGroups() {
+    for (StoredGroup& stored : std::exchange(unmapped_groups_, {})) {
+      if (const GroupRow* row = context_.map.groups.Find(stored.group)) {
+        groups_.Add(std::move(stored), *row);
+      } else {
+        unmapped_groups_.push_back(std::move(stored));
+      }
+    }
+  }
+
+  // Rule Y10: the store has forked `leaf` in an abandoned epoch. It takes no part in it until it is split again.
+  bool HasUnmappedDescendant(GroupId leaf) const {
+    return std::ranges::any_of(unmapped_groups_, [&](const StoredGroup& stored) {
+      return context_.map.groups.FindCoveringLeaf(stored.group) == leaf;
+    });
+  }
+
+  void RequestAbandonedSplits() {
+    for (const StoredGroup& stored : unmapped_groups_) {
+      const std::optional<GroupId> leaf = context_.map.groups.FindCoveringLeaf(stored.group);
+      if (!leaf) continue;
+      KASKADE_COVER("fork: request an abandoned split again");
+      RequestTerm({stored.group, context_.map.groups[*leaf].term, context_.self.node});
+    }
+  }
+
+  // Rule Y5, for a message to a `group` that is no leaf of the map. Returns whether it has moved from `message`.
+  bool DeferUntilSplit(PeerId sender, GroupId group, Message& message) {
+    if (!context_.map.groups.FindCoveringLeaf(group)) return false;
+    KASKADE_COVER("fork: defer a message for an unknown child");
+    if (sender.role == Role::kNode) early_messages_.RequestMap(static_cast<NodeId>(sender.id));
+    return early_messages_.Defer(sender, message);
+  }
+
+  // Rule Y5: a message for one of the leaves makes the sender fetch this node's map.
+  void AnnounceSplit(const GroupHeader& header) {
+    KASKADE_COVER("fork: announce a split to a member of the parent");
+    const GroupId leaf = context_.map.groups.ListLeaves(header.group).front();
+    const GroupRow& row = context_.map.groups[leaf];
+    SendToNode(header.sender.node, RowNotice{{leaf, row.term, row.version, context_.self, context_.incarnation,
+                                              header.sender_incarnation}});
   }
 
   void UpdatePeers(GroupId group_id, const Group& group) {
@@ -446,7 +511,11 @@ class DataServiceImpl final : public DataService, private GroupHost {
     stage_server_.Sweep();
     feed_poll_server_.Sweep();
     groups_.StartSweep();
-    if (context_.clock.now >= early_message_deadline_) early_messages_.clear();
+    // The handlers refuse or drop them.
+    for (ReceivedMessage& early : early_messages_.TakeExpired()) {
+      if (!context_.map.groups.Contains(*FindAddressedGroup(early.message))) RunHandler(early.sender, early.message);
+    }
+    RequestAbandonedSplits();
     recovery_pacer_.UpdateClientTraffic();
     if (context_.map.HasVersion(ClusterVersion::kUpgradedServers)) credit_grantor_.SetPeers(peers_.ListPeers());
     // A failover must not wait for a connection between two replicas that have never talked.
@@ -503,8 +572,19 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
   void HandleGroupMessage(PeerId sender, const GroupHeader& header, Message& message) {
-    if (sender != MakeNodePeer(header.sender.node) || !context_.map.groups.Contains(header.group)) return;
-    if (header.receiver_incarnation != context_.incarnation) return;
+    if (sender != MakeNodePeer(header.sender.node) || header.receiver_incarnation != context_.incarnation) return;
+    if (!context_.map.groups.Contains(header.group)) {
+      if (const auto* append = std::get_if<Append>(&message); append && KASKADE_PLANTED_BUG("parent_accepts_appends")) {
+        const GroupHeader reply{header.group,  header.term,          header.row_version,
+                                context_.self, context_.incarnation, header.sender_incarnation};
+        return SendToNode(header.sender.node,
+                          AppendReply{.header = reply,
+                                      .durable_index = append->previous.index + append->entries.size(),
+                                      .confirmation = append->confirmation});
+      }
+      if (context_.map.groups.IsRetired(header.group)) AnnounceSplit(header);
+      return;
+    }
     Group* group = groups_.Find(header.group);
     const GroupRow& known_row = group != nullptr ? group->row() : context_.map.groups[header.group];
     switch (ClassifyOrigin(context_.map, known_row, header)) {
@@ -515,7 +595,9 @@ class DataServiceImpl final : public DataService, private GroupHost {
         if (group != nullptr) RejectLostRow(sender, header.group);
         return;
       case MessageOrigin::kUnknown:
-        return DeferMessage(sender, std::move(message));
+        KASKADE_COVER("data service: defer a message until the map of a new leader");
+        early_messages_.Defer(sender, message);
+        return;
     }
     const bool has_newer_row = header.row && header.row->version > known_row.version;
     if (has_newer_row) control_plane_.RecordRow(*header.row);
@@ -524,8 +606,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
       control_plane_.RecordEpoch(header.sender_incarnation.value());
     }
     if (group == nullptr) {
-      if (!has_newer_row || !NamesNode(*header.row, context_.self.node)) return;
-      group = &AddGroup(header.group, *header.row);
+      if (!has_newer_row || !NamesNode(*header.row, context_.self.node) || HasUnmappedDescendant(header.group)) return;
+      group = &groups_.Add({.group = header.group}, *header.row);
     }
     group->HandleMessage(header, message);
     groups_.Wake(header.group);
@@ -542,12 +624,6 @@ class DataServiceImpl final : public DataService, private GroupHost {
     LogDroppedMessage(sender, "its row or this node's map is of an epoch that etcd has lost", context_.clock.now);
     const GroupRow& row = context_.map.groups[group];
     if (AllowsBallots(row.term)) RequestTerm({group, row.term, row.primary.node});
-  }
-
-  void DeferMessage(PeerId sender, Message&& message) {
-    KASKADE_COVER("data service: defer a message until the map of a new leader");
-    if (early_messages_.empty()) early_message_deadline_ = context_.clock.now + context_.options.sweep_interval;
-    if (early_messages_.size() < kMaxEarlyMessages) early_messages_.push_back({sender, std::move(message)});
   }
 
   NodeContext context_;
@@ -571,8 +647,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
   PeerIndex peers_{context_.self.node};
   std::vector<Message> loopback_;
   std::deque<ReceivedMessage> background_messages_;
-  std::vector<ReceivedMessage> early_messages_;  // They wait for a newer map.
-  TimePoint early_message_deadline_;
+  EarlyMessages early_messages_{context_};
+  size_t leaf_count_ = context_.map.groups.GetCount();  // As of the latest delta.
   size_t prefetching_page_count_ = 0;
   RowChangeBatch row_changes_;
   TermRequestBatch term_requests_;

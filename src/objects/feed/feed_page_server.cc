@@ -18,6 +18,8 @@ constexpr size_t kMaxReplyBytes = size_t{1} << 20;
 void FeedPageServer::HandleRequest(PeerId consumer, FeedPageRequest&& request) {
   const bool is_queue_full = jobs_.size() + prefetch_count_ >= kMaxJobCount;
   FeedPageReply reply{MakeFeedReplyHeader(context_, consumer, request.tag, is_queue_full)};
+  const auto is_retired = [&](const FeedQuery& query) { return context_.map.groups.IsRetired(query.group); };
+  if (std::ranges::any_of(request.queries, is_retired)) reply.header.code = ReplyCode::kSplit;
   if (reply.header.code != ReplyCode::kOk || request.queries.empty()) {
     return context_.network.Send(consumer, std::move(reply));
   }

@@ -23,6 +23,12 @@ constexpr size_t kMaxPassedCount = 16;
 constexpr Duration kBarrierCost = 8us;
 constexpr Duration kPeerCost = 40us;  // Of exchanging the barriers' confirmations with one more node.
 
+// Rule Y9: the client replaces a retired group by its leaves.
+ReplyCode ChooseRefusalCode(const ClusterMap& map, const ListRequest& request) {
+  const auto is_retired = [&](GroupId group) { return map.groups.IsRetired(group); };
+  return std::ranges::any_of(request.groups, is_retired) ? ReplyCode::kSplit : ReplyCode::kNotServing;
+}
+
 }  // namespace
 
 // Merges the scans of several groups into the lowest entries that fit one reply.
@@ -69,7 +75,7 @@ void ListingServer::HandleRequest(PeerId client, ListRequest&& request, std::str
     const Group* group = groups_.Find(group_id);
     return group != nullptr && group->row().primary == context_.self;
   };
-  if (!std::ranges::all_of(request.groups, is_led)) return refuse(ReplyCode::kNotServing);
+  if (!std::ranges::all_of(request.groups, is_led)) return refuse(ChooseRefusalCode(context_.map, request));
   std::erase_if(running_, [](const auto& item) { return item.second.expired(); });
   // A client repeats a request that takes long.
   if (running_.contains({client, request.tag})) return;
@@ -202,8 +208,8 @@ void ListingServer::FinishScan(const GroupScan& scan, bool has_failed) {
 }
 
 void ListingServer::SendReply(Listing& listing) {
-  ListReply reply{
-      {listing.request.tag, listing.has_failed ? ReplyCode::kNotServing : ReplyCode::kOk, context_.map.epoch}};
+  const ReplyCode code = listing.has_failed ? ChooseRefusalCode(context_.map, listing.request) : ReplyCode::kOk;
+  ListReply reply{{listing.request.tag, code, context_.map.epoch}};
   if (!listing.has_failed) {
     reply.records.reserve(listing.entries.size());
     for (auto& [name, record] : listing.entries) reply.records.push_back(std::move(record));

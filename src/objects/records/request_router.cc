@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/instrumentation.h"
 #include "objects/records/write_evaluator.h"
 #include "wire/batch_rules.h"
 
@@ -13,6 +14,10 @@ namespace {
 
 // AdmitMessage has checked all that does not depend on the map or the payload's bytes.
 ReplyCode CheckRequest(const ReadRequest& request, const NodeContext& context) {
+  // Rule Y6: another group would report the key as absent. Below version 3, the client's map may be the newer one.
+  if (request.path != ReadPath::kConfirm && context.map.GetGroupOfKey(request.key) != request.header.group &&
+      !KASKADE_PLANTED_BUG("read_ignores_range"))
+    return context.map.HasVersion(ClusterVersion::kUpgradedClients) ? ReplyCode::kInvalid : ReplyCode::kNotServing;
   return request.length != 0 && context.HasTooManyPendingReads() ? ReplyCode::kOverloaded : ReplyCode::kOk;
 }
 
@@ -112,7 +117,16 @@ void RequestRouter::Refuse(PeerId client, const RequestHeader& request, ReplyCod
   context_.network.Send(client, Reply{groups_.MakeReplyHeader(request, code)});
 }
 
-void RequestRouter::HandleRead(PeerId client, ReadRequest& request) { HandleRequest<ReadReply>(client, request); }
+void RequestRouter::HandleRead(PeerId client, ReadRequest& request) {
+  const RequestHeader& header = request.header;
+  if (KASKADE_PLANTED_BUG("parent_confirms_reads") && request.path == ReadPath::kConfirm &&
+      context_.map.groups.IsRetired(header.group)) {
+    return context_.network.Send(client, ReadReply{.header = {.tag = header.tag, .row_version = header.row_version},
+                                                   .member = context_.self,
+                                                   .durable_index = UINT32_MAX});
+  }
+  HandleRequest<ReadReply>(client, request);
+}
 
 void RequestRouter::HandleWrite(PeerId client, WriteRequest& request) { HandleRequest<WriteReply>(client, request); }
 

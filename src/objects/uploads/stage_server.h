@@ -19,6 +19,7 @@ class StageServer {
   void HandleRequest(PeerId client, StageRequest&& request);
   void HandleRequest(PeerId sender, ForwardedStageRequest&& request);
   void HandleClientDisconnect(PeerId client, const Status& cause) { uploads_.RecordDisconnect(client, cause); }
+  void ForkGroup(GroupId parent, std::span<const GroupId> leaves) { uploads_.ForkGroup(parent, leaves); }
   void Sweep() { uploads_.ReleaseAbandonedBlobs(); }
 
  private:

@@ -37,6 +37,19 @@ void UploadTracker::DiscardBlob(GroupId group, RequestId blob) {
   DeleteIncompleteBlob({group, blob});
 }
 
+void UploadTracker::ForkGroup(GroupId parent, std::span<const GroupId> leaves) {
+  const auto copy_to_leaves = [&](auto& table) {
+    for (auto item = table.lower_bound({parent, RequestId()}); item != table.end() && item->first.first == parent;) {
+      for (const GroupId leaf : leaves) {
+        if (table.size() <= kMaxEntryCount) table[{leaf, item->first.second}] = item->second;
+      }
+      item = table.erase(item);
+    }
+  };
+  copy_to_leaves(uploads_);
+  copy_to_leaves(discard_times_);
+}
+
 void UploadTracker::DeleteIncompleteBlob(const BlobKey& key) {
   const auto [group, blob] = key;
   if (context_.store.GetStagedSize(group, blob) == 0) return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <utility>
 
 #include "replication/group_table.h"
@@ -23,6 +24,9 @@ class UploadTracker {
   void DiscardBlob(GroupId group, RequestId blob);
   // A forwarded chunk may arrive after the request to discard its blob.
   bool IsDiscarded(GroupId group, RequestId blob) const { return discard_times_.contains({group, blob}); }
+
+  // Rule Y8: each of `leaves` has a claim on the blobs of `parent`, and releases it by itself.
+  void ForkGroup(GroupId parent, std::span<const GroupId> leaves);
 
   void ReleaseAbandonedBlobs();
 

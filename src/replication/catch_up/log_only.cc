@@ -12,7 +12,7 @@ namespace kaskade {
 namespace {
 
 // It stays once the copy is complete, for MarkUncertainBackfills.
-constexpr GroupMark<LogOnlyState> kLogOnlyMark{"log-only", 1, kLogOnlyGroup};
+constexpr GroupMark<LogOnlyState> kLogOnlyMark{kLogOnlyMarkKind};
 
 void SetState(Replica& replica, std::optional<LogOnlyState> state) {
   // An absent key must mean that no entry after the start has changed it.

@@ -153,7 +153,9 @@ void PayloadServer::SendInlinePayloads(PeerId sender, RecoveryRequest&& request)
   const Group* group = groups_.Find(request.group);
   RecoveryReply reply{request.tag};
   if (group == nullptr) {
-    reply.payloads.resize(request.objects.size());  // Without the slots it would be a refusal.
+    // Without the slots it is a refusal. An ancestor or a descendant of a group that is no leaf may hold the payloads.
+    if (context_.map.groups.Contains(request.group) || KASKADE_PLANTED_BUG("deny_payloads_of_retired_group"))
+      reply.payloads.resize(request.objects.size());
     return context_.network.Send(sender, std::move(reply));
   }
   pacer_.CountServedObjects(request.objects.size());
@@ -183,11 +185,13 @@ void PayloadServer::SendInlinePayloads(PeerId sender, RecoveryRequest&& request)
       --running_batch_count_;
       return context_.network.Send(sender, std::move(reply));
     }
-    ReadInlineRange(*single_read, [this, sender, reply](const Result<Chunk>& chunk) mutable {
-      --running_batch_count_;
-      if (chunk.ok() || IsReadError(chunk.code())) reply.payloads.clear();  // A refusal, and so no denial.
-      context_.network.Send(sender, std::move(reply));
-    });
+    ReadInlineRange(*single_read,
+                    [this, sender, reply, group_id = single_read->header.group](const Result<Chunk>& chunk) mutable {
+                      --running_batch_count_;
+                      if (chunk.ok() || IsReadError(chunk.code()) || context_.map.groups.IsRetired(group_id))
+                        reply.payloads.clear();  // A refusal, and so no denial.
+                      context_.network.Send(sender, std::move(reply));
+                    });
   };
   context_.store.ReadPackedPayloads(request.group, std::move(request.objects), std::move(send_reply));
 }

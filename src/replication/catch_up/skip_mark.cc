@@ -2,19 +2,13 @@
 
 #include <string>
 
-#include "base/codec.h"
-#include "store/local_record.h"
+#include "store/group_mark.h"
 
 namespace kaskade {
-namespace {
-
-std::string MakeMarkKey(GroupId group) { return "skipped " + std::to_string(group); }
-
-}  // namespace
 
 void MarkSkippedRecord(Replica& replica, LogPosition position) {
   if (FindSkipMark(replica) == position) return;
-  WriteLocalRecord(replica.context.store, MakeMarkKey(replica.group), LogIndex{replica.group} + 2, Encode(position));
+  kSkipMarkKind.Write(replica.context.store, replica.group, Encode(position));
 }
 
 void AdvanceSkipMark(Replica& replica, LogPosition position) {
@@ -22,10 +16,10 @@ void AdvanceSkipMark(Replica& replica, LogPosition position) {
     MarkSkippedRecord(replica, {position.term, position.index + 1});
 }
 
-void ClearSkipMark(Replica& replica) { EraseLocalRecord(replica.context.store, MakeMarkKey(replica.group)); }
+void ClearSkipMark(Replica& replica) { kSkipMarkKind.Erase(replica.context.store, replica.group); }
 
 std::optional<LogPosition> FindSkipMark(const Replica& replica) {
-  const std::optional<std::string> encoded = ReadLocalRecord(replica.context.store, MakeMarkKey(replica.group));
+  const std::optional<std::string> encoded = kSkipMarkKind.Read(replica.context.store, replica.group);
   if (!encoded) return std::nullopt;
   // A mark that cannot be decoded leaves only the log as evidence.
   const LogPosition last = replica.log.last();

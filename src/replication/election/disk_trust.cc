@@ -48,19 +48,34 @@ DiskProofScope DiskTrust::GetProofScope() const {
   return has_proof_in_memory_ && previous_proof_->untrusted_groups.empty() ? kComplete : kPartial;
 }
 
-void DiskTrust::Start(std::span<const GroupId> groups) {
+void DiskTrust::Start(std::span<const GroupId> groups, GroupTree tree) {
   const bool has_proof = GetProofScope() != DiskProofScope::kNone;
   if (has_proof) KASKADE_COVER("disk trust: boot with a proof");
+  std::set<GroupId> listed;
+  if (has_proof && !KASKADE_PLANTED_BUG("forget_distrust"))
+    listed.insert(previous_proof_->untrusted_groups.begin(), previous_proof_->untrusted_groups.end());
   for (const GroupId group : groups) {
-    if (!has_proof || (Contains(previous_proof_->untrusted_groups, group) && !KASKADE_PLANTED_BUG("forget_distrust"))) {
-      untrusted_groups_.insert(group);
-    }
+    GroupId ancestor = group;
+    while (!listed.contains(ancestor) && tree.root_count != 0 && !tree.IsRoot(ancestor) &&
+           !KASKADE_PLANTED_BUG("proof_trusts_children"))
+      ancestor = tree.GetParent(ancestor);
+    if (!has_proof || listed.contains(ancestor)) untrusted_groups_.insert(group);
   }
   if (!untrusted_groups_.empty()) {
     spdlog::info("nothing proves that the disk is intact; it counts in {} groups once they have caught up",
                  untrusted_groups_.size());
   }
   memory_.SaveProof(MakeProof());
+}
+
+void DiskTrust::ForkRetiredGroups(const LeafTable& rows) {
+  for (const GroupId group : std::set(untrusted_groups_)) {
+    if (!rows.IsRetired(group)) continue;
+    KASKADE_COVER("fork: an untrusted copy");
+    MarkTrusted(group);
+    if (KASKADE_PLANTED_BUG("fork_resets_trust")) continue;
+    for (const GroupId leaf : rows.ListLeaves(group)) untrusted_groups_.insert(leaf);
+  }
 }
 
 void DiskTrust::SaveChanges() {

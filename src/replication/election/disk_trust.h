@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "map/leaf_table.h"
 #include "store/local_record.h"
 #include "store/store.h"
 #include "wire/control_messages.h"
@@ -44,7 +45,10 @@ class DiskTrust {
 
   // Call once the boot is committed, before any acknowledgement. `groups` are those that the node stores or that its
   // map assigns to it. In a group that it joins later, no earlier boot has acknowledged anything that still counts.
-  void Start(std::span<const GroupId> groups);
+  // A proof that lists a group lists its descendants in `tree` too.
+  void Start(std::span<const GroupId> groups, GroupTree tree);
+  // Rule Y4: replaces each untrusted group that is retired in `rows` by its leaves. Call it before those are used.
+  void ForkRetiredGroups(const LeafTable& rows);
 
   bool IsTrusted(GroupId group) const { return !untrusted_groups_.contains(group); }
   size_t CountUntrustedGroups() const { return untrusted_groups_.size(); }

@@ -8,6 +8,7 @@
 #include "base/prefetch.h"
 #include "objects/records/read.h"
 #include "replication/log/term_ends.h"
+#include "store/fork.h"
 
 namespace kaskade {
 
@@ -37,6 +38,39 @@ GroupLog::GroupLog(NodeContext& context, StoredGroup stored) : context_(context)
   for (LogEntry& entry : stored.tail) PushEntry(std::move(entry));
   durable_index_ = last().index;
   durable_commit_index_ = commit_index_;
+}
+
+// What is durable in the parent is durable in the child, since a boot repeats a lost fork.
+GroupLog::GroupLog(const GroupLog& parent, GroupId group)
+    : keeps_tombstones(parent.keeps_tombstones),
+      context_(parent.context_),
+      group_(group),
+      base_(parent.base_),
+      last_(parent.last_),
+      entries_(parent.entries_),
+      results_(KASKADE_PLANTED_BUG("fork_drops_results") ? ResultTable() : parent.results_),
+      detached_tail_(parent.detached_tail_),
+      pending_syncs_(parent.pending_syncs_),
+      commit_index_(parent.commit_index_),
+      durable_index_(KASKADE_PLANTED_BUG("fork_takes_tail_for_durable") ? last_.index : parent.durable_index_),
+      durable_commit_index_(parent.durable_commit_index_),
+      purge_horizon_(KASKADE_PLANTED_BUG("fork_resets_purge_horizon") ? 0 : parent.purge_horizon_),
+      lineage_(parent.lineage_),
+      extended_retention_index_(parent.extended_retention_index_),
+      extended_retention_end_(parent.extended_retention_end_),
+      needs_sync_(parent.needs_sync_),
+      durable_base_(parent.durable_base_) {
+  const HashRange range = context_.map.groups.GetTree().GetRange(group);
+  for (LogEntry& entry : detached_tail_) RestrictEntry(entry, range);
+  for (LogEntry& entry : entries_) {
+    RestrictEntry(entry, range);
+    if (entry.index() > commit_index_) {
+      TrackUncommitted(entry);
+    } else {
+      retained_bytes_ += EstimateSize(entry);
+    }
+  }
+  if (KASKADE_PLANTED_BUG("fork_drops_tail") && commit_index_ < last_.index) TruncateAfter(commit_index_);
 }
 
 LogPosition GroupLog::GetDurablePosition() const {

@@ -23,6 +23,8 @@ size_t EstimateSize(const LogEntry& entry);
 class GroupLog {
  public:
   GroupLog(NodeContext& context, StoredGroup stored);
+  // Rule Y4: what the descendant `group` inherits from `parent`, once the store has forked that.
+  GroupLog(const GroupLog& parent, GroupId group);
   GroupLog(const GroupLog&) = delete;
   GroupLog& operator=(const GroupLog&) = delete;
 

@@ -1,22 +1,16 @@
 #include "replication/log/term_ends.h"
 
-#include <string>
-
-#include "base/codec.h"
-#include "store/local_record.h"
+#include "store/group_mark.h"
 
 namespace kaskade {
 namespace {
 
-constexpr LogIndex kFirstRecordIndex = LogIndex{1} << 33;  // Above those of the skip marks.
-
-std::string MakeRecordKey(GroupId group) { return "terms " + std::to_string(group); }
+constexpr GroupMark<std::vector<LogPosition>> kTermEnds{kTermEndsKind};
 
 }  // namespace
 
 std::vector<LogPosition> LoadTermEnds(Store& store, GroupId group, LogPosition first_result) {
-  const std::string encoded = ReadLocalRecord(store, MakeRecordKey(group)).value_or("");
-  std::vector<LogPosition> term_ends = Decode<std::vector<LogPosition>>(encoded).value_or(std::vector<LogPosition>());
+  std::vector<LogPosition> term_ends = kTermEnds.Load(store, group).value_or(std::vector<LogPosition>());
   // A crash may have kept the record, and lost the mutation that drops those results.
   std::erase_if(term_ends,
                 [&](LogPosition end) { return end.term >= first_result.term || end.index >= first_result.index; });
@@ -24,9 +18,9 @@ std::vector<LogPosition> LoadTermEnds(Store& store, GroupId group, LogPosition f
 }
 
 void SaveTermEnds(Store& store, GroupId group, std::vector<LogPosition> term_ends) {
-  if (term_ends.empty()) return EraseLocalRecord(store, MakeRecordKey(group));
+  if (term_ends.empty()) return kTermEnds.Erase(store, group);
   if (term_ends.size() > kMaxTermEndCount) term_ends.erase(term_ends.begin(), term_ends.end() - kMaxTermEndCount);
-  WriteLocalRecord(store, MakeRecordKey(group), kFirstRecordIndex + group, Encode(term_ends));
+  kTermEnds.Save(store, group, term_ends);
 }
 
 }  // namespace kaskade

@@ -17,8 +17,8 @@ struct VerifiedRange {
   uint64_t unix_us = 0;  // When `through_index` last advanced.
 };
 
-constexpr GroupMark<VerifiedRange> kVerifiedRange{"verified", LogIndex{1} << 40};
-constexpr GroupMark<LogIndex> kPayloadFloor{"payload floor", LogIndex{1} << 41};
+constexpr GroupMark<VerifiedRange> kVerifiedRange{kVerifiedRangeKind};
+constexpr GroupMark<LogIndex> kPayloadFloor{kPayloadFloorKind};
 
 bool HasUpgradedServers(const Replica& replica) {
   return replica.context.map.HasVersion(ClusterVersion::kUpgradedServers);

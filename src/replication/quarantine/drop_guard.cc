@@ -6,16 +6,12 @@
 #include "map/retained_key.h"
 #include "replication/election/lineage.h"
 #include "replication/log/term_ends.h"
-#include "store/local_record.h"
+#include "store/group_mark.h"
 #include "store/salvaged_position.h"
 #include "store/unproven_versions.h"
 
 namespace kaskade {
 namespace {
-
-constexpr LogIndex kFirstMarkIndex = LogIndex{1} << 36;  // Above those of the other local records.
-
-std::string MakeMarkKey(GroupId group) { return "forked " + std::to_string(group); }
 
 RequestPresence FindVersionInHistory(const GroupSnapshot& source, LogPosition position) {
   if (position.term == 0) return RequestPresence::kUnknown;  // A salvage has lost the term.
@@ -78,14 +74,12 @@ bool MayHoldForkedWrites(const Replica& replica) {
   if (!replica.HasHistory() && log.lineage() != kNoLineage && log.lineage() != kDamagedLineage) return true;
   // A lineage starts with a snapshot in the term below it.
   if (log.lineage() == kDamagedLineage && log.last().term + 1 < replica.row().lineage) return true;
-  return ReadLocalRecord(replica.context.store, MakeMarkKey(replica.group)).has_value();
+  return kForkMarkKind.Read(replica.context.store, replica.group).has_value();
 }
 
-void WriteForkMark(Store& store, GroupId group) {
-  WriteLocalRecord(store, MakeMarkKey(group), kFirstMarkIndex + group, {});
-}
+void WriteForkMark(Store& store, GroupId group) { kForkMarkKind.Write(store, group, {}); }
 
-void EraseForkMark(Store& store, GroupId group) { EraseLocalRecord(store, MakeMarkKey(group)); }
+void EraseForkMark(Store& store, GroupId group) { kForkMarkKind.Erase(store, group); }
 
 // The same mutations make the entries garbage, so they need no space.
 void QuarantineForkedTail(Replica& replica) {

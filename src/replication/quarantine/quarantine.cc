@@ -121,9 +121,16 @@ bool QuarantineArea::SecureVersion(GroupId group, const ObjectRecord& record, Qu
 bool QuarantineArea::NeedsPayload(GroupId group, std::optional<RequestId> blob) const {
   const std::vector<ObjectRecord> records = store_.ScanMissing(group_, secured_index_, kMaxSearchedRecordCount);
   return records.size() == kMaxSearchedRecordCount || std::ranges::any_of(records, [&](const ObjectRecord& stored) {
-           const QuarantinedVersion version = ParseQuarantinedVersion({stored});
+           const QuarantinedVersion version = LocateVersion(stored);
            return version.group == group && (!blob || version.record.blob == blob);
          });
+}
+
+QuarantinedVersion QuarantineArea::LocateVersion(const ObjectRecord& stored) const {
+  QuarantinedVersion version = ParseQuarantinedVersion({stored});
+  if (map_.groups.IsRetired(version.group) && !KASKADE_PLANTED_BUG("quarantine_reads_retired_group"))
+    version.group = map_.GetGroupOfKey(version.record.key);
+  return version;
 }
 
 std::optional<StoredObject> QuarantineArea::FindVersion(const ObjectReference& version) const {
@@ -194,11 +201,11 @@ void QuarantineArea::ExpireRecords() {
 }
 
 void QuarantineArea::CopyInlinePayloads() {
-  const GroupId source_group = ParseQuarantinedVersion({missing_records_.front()}).group;
+  const GroupId source_group = LocateVersion(missing_records_.front()).group;
   std::vector<ObjectReference> objects;
   uint64_t byte_count = 0;
   for (const ObjectRecord& stored : missing_records_) {
-    QuarantinedVersion version = ParseQuarantinedVersion({stored});
+    QuarantinedVersion version = LocateVersion(stored);
     if (stored.blob || version.group != source_group || byte_count >= kMaxChunkSize) break;
     objects.push_back({std::move(version.record.key), version.record.position});
     byte_count += stored.size;
@@ -228,7 +235,7 @@ void QuarantineArea::CopyBlob(uint64_t offset) {
                                [this](const Status& status) { FinishBlobCopy(status); });
   }
   const Status no_space(StatusCode::kNoSpace, {});
-  const QuarantinedVersion version = ParseQuarantinedVersion({stored});
+  const QuarantinedVersion version = LocateVersion(stored);
   offset = store_.GetStagedSize(group_, blob);
   // A part of the blob would only make the store full.
   if (store_.GetCredit(SpaceUse::kNewPayload) < stored.size - offset) {

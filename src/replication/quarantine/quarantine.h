@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "map/cluster_map.h"
 #include "store/reserved_groups.h"
 #include "store/store.h"
 #include "wire/quarantine_messages.h"
@@ -29,8 +30,8 @@ bool TakeReservedGroup(Store& store, GroupId group, std::vector<StoredGroup>& re
 class QuarantineArea {
  public:
   // The versions of an area that `expires` are erased after kTruncatedVersionLifetime.
-  QuarantineArea(Store& store, const Clock& clock, GroupId group, bool expires)
-      : store_(store), clock_(clock), group_(group), expires_(expires) {}
+  QuarantineArea(Store& store, const Clock& clock, const ClusterMap& map, GroupId group, bool expires)
+      : store_(store), clock_(clock), map_(map), group_(group), expires_(expires) {}
   QuarantineArea(const QuarantineArea&) = delete;
   QuarantineArea& operator=(const QuarantineArea&) = delete;
 
@@ -59,6 +60,8 @@ class QuarantineArea {
  private:
   // A full store may use its reserve, since the group waits for this, and then frees as much.
   bool HasSpace() const { return store_.HasCredit(SpaceUse::kPayload); }
+  // Returns the version in `stored`, with the group that has its payload now. That changes with a split.
+  QuarantinedVersion LocateVersion(const ObjectRecord& stored) const;
   TimePoint StartStep();
   void FinishStep();
   // Counts the next page of records, and queues the missing ones.
@@ -72,6 +75,7 @@ class QuarantineArea {
 
   Store& store_;
   const Clock& clock_;
+  const ClusterMap& map_;
   const GroupId group_;
   const bool expires_;
   // The index of a record is the time of its addition in microseconds, raised to exceed all known ones.
@@ -91,10 +95,10 @@ class QuarantineArea {
 // Rule Q: the versions that this node's copies have dropped without proof that their group's history contains them.
 class Quarantine {
  public:
-  Quarantine(Store& store, const Clock& clock)
+  Quarantine(Store& store, const Clock& clock, const ClusterMap& map)
       : store_(store),
-        reported_(store, clock, kQuarantineGroup, /*expires=*/false),
-        truncated_(store, clock, kExpiringQuarantineGroup, /*expires=*/true) {}
+        reported_(store, clock, map, kQuarantineGroup, /*expires=*/false),
+        truncated_(store, clock, map, kExpiringQuarantineGroup, /*expires=*/true) {}
 
   QuarantineArea& GetArea(bool is_truncated) { return is_truncated ? truncated_ : reported_; }
 

@@ -19,7 +19,7 @@ class QuarantineTest : public testing::Test {
     quarantine_.reset();
     store_.emplace(std::move(image), MemoryStoreOptions{.late_callback_probability = 0.5});
     std::vector<StoredGroup> groups = store_->TakeRecoveredGroups();
-    quarantine_.emplace(*store_, clock_).Load(groups);
+    quarantine_.emplace(*store_, clock_, map_).Load(groups);
   }
 
   ObjectRecord StoreObject(LogIndex index, const std::string& value, bool is_blob = false) {
@@ -60,6 +60,7 @@ class QuarantineTest : public testing::Test {
 
   Clock clock_{.unix_us = 1'000'000};
   std::optional<MemoryStore> store_;
+  ClusterMap map_;
   std::optional<Quarantine> quarantine_;
 };
 
@@ -77,6 +78,21 @@ TEST_F(QuarantineTest, SecuresAVersionOnlyWithItsPayloadAndResumesAfterARestart)
   EXPECT_EQ(quarantine_->GetReportedCount(), 300);
   EXPECT_EQ(ReadValue(records[0]), large_value);
   EXPECT_EQ(ReadValue(records.back()), "value");
+}
+
+TEST_F(QuarantineTest, CopiesPayloadsFromTheChildrenOfASplitGroup) {
+  map_.groups = LeafTable(std::vector<GroupRow>(kGroup + 1));
+  std::vector<ObjectRecord> records;
+  for (LogIndex index = 1; records.size() < 8; ++index) {
+    if (map_.GetGroupOfKey("key " + std::to_string(index)) != kGroup) continue;
+    records.push_back(StoreObject(index, "value", /*is_blob=*/records.size() % 2 == 0));
+    EXPECT_FALSE(Secure(records.back()));
+  }
+  map_.SplitGroup(kGroup);
+  store_->ForkGroup(kGroup, map_.groups.GetTree());
+  EXPECT_TRUE(quarantine_->NeedsPayload(map_.GetGroupOfKey(records[0].key), records[0].blob));
+  RunFor(2s);
+  for (const ObjectRecord& record : records) EXPECT_EQ(ReadValue(record), "value");
 }
 
 TEST_F(QuarantineTest, WaitsWithoutSpace) {

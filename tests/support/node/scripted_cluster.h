@@ -45,7 +45,8 @@ class ScriptedCluster {
     RunFor(1s);
   }
 
-  const GroupRow& row() const { return map_.groups[0]; }
+  // After a split, that of the first leaf.
+  const GroupRow& row() const { return map_.groups[map_.GetGroupOfHash(0)]; }
   const ClusterMap& map() const { return map_; }
   InspectReply Inspect(NodeId node, const InspectRequest& request) {
     return hosts_.at(node)->service->Inspect(request);
@@ -56,7 +57,7 @@ class ScriptedCluster {
     const std::vector<AwaitedNodes> groups = hosts_.at(row().primary.node)->service->ListAwaitedNodes();
     return groups.empty() ? TargetSet() : groups[0].nodes;
   }
-  bool IsTrusted(NodeId node) const { return hosts_.at(node)->disk_trust.IsTrusted(0); }
+  bool IsTrusted(NodeId node, GroupId group = 0) const { return hosts_.at(node)->disk_trust.IsTrusted(group); }
   uint64_t GetCounter(NodeId node, const std::string& name) {
     const std::vector<Counter> counters = hosts_.at(node)->service->Inspect({}).counters;
     return std::find_if(counters.begin(), counters.end(), [&](const Counter& item) { return item.name == name; })
@@ -69,13 +70,20 @@ class ScriptedCluster {
     const ClusterMap previous = map_;
     map_.epoch += GetEpochStride(map_.epoch) * (1 + std::exchange(skipped_epoch_count_, 0));
     change(map_);
-    if (row() != previous.groups[0]) map_.groups[0].version = RowVersion(map_.epoch);
+    if (map_.groups.Contains(0) && row() != previous.groups[0]) map_.groups[0].version = RowVersion(map_.epoch);
     MapDelta delta = map_.MakeSnapshot();
     delta.base_epoch = previous.epoch;
     std::erase_if(delta.nodes,
                   [&](const NodeChange& changed) { return changed.record == previous.nodes[changed.node]; });
     deltas_.push_back(std::move(delta));
     DeliverMaps();
+  }
+
+  void SplitGroup(GroupId group) {
+    CommitEpoch([&](ClusterMap& map) {
+      map.settings.SetVersion(ClusterVersion::kUpgradedClients);
+      map.SplitGroup(group);
+    });
   }
 
   // The next epoch skips `epoch_count` epochs, as the first one of a new leading monitor does.
@@ -179,7 +187,7 @@ class ScriptedCluster {
   }
 
   WriteRequest MakeDelete(const std::string& key) {
-    return {.header = {++last_tag_, 0, row().version},
+    return {.header = {++last_tag_, map_.GetGroupOfKey(key), row().version},
             .request = {1, last_tag_},
             .issued_unix_us = clock_.unix_us,
             .kind = EntryKind::kDelete,
@@ -214,7 +222,8 @@ class ScriptedCluster {
 
   // Returns the value by a primary read, "absent", or "unavailable".
   std::string Read(NodeId node, const std::string& key) {
-    SendRequest(node, ReadRequest{{++last_tag_, 0, 0}, ReadPath::kPrimary, key, 0, kMaxChunkSize});
+    SendRequest(node,
+                ReadRequest{{++last_tag_, map_.GetGroupOfKey(key), 0}, ReadPath::kPrimary, key, 0, kMaxChunkSize});
     const std::optional<ReadReply> reply = AwaitReply<ReadReply>(2s);
     if (!reply || reply->header.code != ReplyCode::kOk) return "unavailable";
     if (reply->record.kind == EntryKind::kDelete) return "absent";
