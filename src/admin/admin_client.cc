@@ -31,7 +31,7 @@ constexpr Duration kHealthPollInterval = 50ms;
 constexpr Duration kMinAttemptLifetime = 3s;
 constexpr Duration kCommitTimeout = 2s;
 constexpr auto kChangeCommands =
-    std::to_array<std::string_view>({"change-membership", "remove", "maintenance", "throttle", "trust-disks",
+    std::to_array<std::string_view>({"change-membership", "remove", "maintenance", "throttle", "split", "trust-disks",
                                      "declare-lost", "rebuild-map", "finish-upgrade"});
 
 Result<nlohmann::json> ParseReply(const AdminReply& reply) {

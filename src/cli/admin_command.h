@@ -48,6 +48,7 @@ void AddStatusCommands(CommandLine& command_line);
 void AddMembershipCommands(CommandLine& command_line);
 void AddRecoveryCommands(CommandLine& command_line);
 void AddQuarantineCommands(CommandLine& command_line);
+void AddSplitCommand(CommandLine& command_line);
 void AddTrustCommand(CommandLine& command_line);
 void AddUpgradeCommand(CommandLine& command_line);
 

@@ -10,6 +10,7 @@ int main(int argc, char** argv) {
   kaskade::AddStatusCommands(command_line);
   kaskade::AddUsageCommand(command_line);
   kaskade::AddMembershipCommands(command_line);
+  kaskade::AddSplitCommand(command_line);
   kaskade::AddRecoveryCommands(command_line);
   kaskade::AddTrustCommand(command_line);
   kaskade::AddUpgradeCommand(command_line);

@@ -107,7 +107,8 @@ std::string FormatLoss(const LossAssessment& assessment) {
 // Whether `current_map` has a later row than `assessment` for a group that it restarts.
 bool HasOutdatedRow(const LossAssessment& assessment, const ClusterMap& current_map) {
   return std::ranges::any_of(assessment.groups, [&](const LostGroup& lost) {
-    return current_map.groups[lost.group].version != lost.row_version;
+    const GroupRow* row = current_map.groups.Find(lost.group);
+    return row != nullptr && row->version != lost.row_version;
   });
 }
 
@@ -171,6 +172,7 @@ Result<json> CommitLoss(const AdminSession& session, ClusterMap map, const std::
     Result<ClusterMap> current_map = session.GetMap();
     if (!current_map.ok() || !HasOutdatedRow(assessment, *current_map)) return reply;
     for (LostGroup& lost : assessment.groups) {
+      if (!current_map->groups.Contains(lost.group)) return reply;
       const GroupRow& row = current_map->groups[lost.group];
       const GroupRow& assessed_row = map.groups[lost.group];
       if (row.voters != assessed_row.voters || row.lineage != assessed_row.lineage) return reply;

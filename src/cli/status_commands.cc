@@ -279,6 +279,7 @@ Status ExplainGroup(const AdminSession& session, GroupId group) {
   KASKADE_RETURN_IF_ERROR(result.status());
   const Result<ClusterMap> map = session.client.WaitForMap(result->at("epoch"), session.timeout);
   KASKADE_RETURN_IF_ERROR(map.status());
+  KASKADE_RETURN_IF_ERROR(FindLeaf(*map, group).status());
   result->update(DescribeRow(*map, group));
   const GroupRow& row = map->groups[group];
   std::map<NodeId, std::vector<GroupId>> requests;

@@ -82,6 +82,7 @@ std::string FormatAssumptions(const Waits& waits) {
 Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
   const Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
+  for (const GroupId group : waits.groups) KASKADE_RETURN_IF_ERROR(FindLeaf(*map, group).status());
   if (const auto node = session.client.FindRunningNode({waits.awaited_nodes.begin(), waits.awaited_nodes.end()})) {
     return MakeError(StatusCode::kConditionFailed, "node {} is awaited but answers; check its log and its network",
                      *node);

@@ -260,8 +260,20 @@ void ClientContext::DispatchReply(Reply&& reply) {
   AdvanceOperation(*operation);
 }
 
+void ClientContext::HandleMapUpdate(PeerId sender, MapUpdate&& update) {
+  const size_t group_count = map.groups.GetCount();
+  map_cache.HandleUpdate(sender, std::move(update));
+  if (group_count == 0 || group_count == map.groups.GetCount()) return;
+  KASKADE_COVER("client_follows_split");
+  for (const std::shared_ptr<ClientOperation>& operation : slots_) {
+    if (!operation) continue;
+    if (operation->IsSubmitted()) operation->SetGroup(operation->DescribeRequest()->group);
+    operation->HandleSplit();
+  }
+}
+
 void ClientContext::HandleMessage(PeerId sender, Message&& message) {
-  if (auto* update = std::get_if<MapUpdate>(&message)) map_cache.HandleUpdate(sender, std::move(*update));
+  if (auto* update = std::get_if<MapUpdate>(&message)) HandleMapUpdate(sender, std::move(*update));
   if (auto* page = std::get_if<IndexListReply>(&message)) {
     index_router.RecordReply(sender.id);
     DispatchReply(std::move(*page));

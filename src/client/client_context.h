@@ -107,6 +107,7 @@ class ClientContext {
   template <typename Reply>
   void DispatchReply(Reply&& reply);
   void ExpireOrAdvance(ClientOperation& operation);
+  void HandleMapUpdate(PeerId sender, MapUpdate&& update);
   void AdvanceWatchers();
   TimePoint GetExpiryTime(const ClientOperation& operation) const;
   Status DescribeExpiry(const ClientOperation& operation) const;

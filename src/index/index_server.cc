@@ -27,7 +27,9 @@ IndexServer::IndexServer(const Clock& clock, Network& network, IndexOptions opti
 
 void IndexServer::HandleMessage(PeerId sender, Message&& message) {
   if (auto* update = std::get_if<MapUpdate>(&message)) {
+    const size_t group_count = map_.groups.GetCount();
     map_cache_.HandleUpdate(sender, std::move(*update));
+    if (follower_ && map_.groups.GetCount() != group_count) follower_->HandleSplit();
     return network_.SetClusterVersion(map_.settings.GetVersion());
   }
   if (sender.role != Role::kNode) return AcceptRequest(sender, std::move(message));
@@ -77,8 +79,9 @@ void IndexServer::StartFollower() {
   if (const std::optional<HashRange> slice = GetSliceRange(map_, options_.slice, options_.slice_count)) {
     follower_.emplace(clock_, network_, options_, map_, *slice, writer_);
   } else {
-    exit_status_ = MakeError(StatusCode::kInvalidArgument, "{} groups are too few for the {} slices of index_servers",
-                             map_.groups.GetCount(), options_.slice_count);
+    exit_status_ =
+        MakeError(StatusCode::kInvalidArgument, "{} initial groups are too few for the {} slices of index_servers",
+                  map_.groups.GetTree().root_count, options_.slice_count);
   }
 }
 

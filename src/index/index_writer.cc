@@ -24,15 +24,40 @@ std::vector<FeedCursor> IndexWriter::AssignRanges(std::span<const HashRange> ran
   cursors.reserve(ranges.size());
   for (const HashRange range : ranges) cursors.push_back({range});
   for (const StoredCursor& stored : std::exchange(loaded_cursors_, {})) {
-    const FeedCursor empty{stored.cursor.range};
-    const auto found = std::ranges::lower_bound(cursors, empty.range, {}, &FeedCursor::range);
-    if (found != cursors.end() && found->range == empty.range) {
-      *found = stored.cursor;
-    } else if (stored.cursor != empty) {
-      AddStep(empty, {.reset = FeedReset::kLoss});
+    const HashRange range = stored.cursor.range;
+    const auto first =
+        std::ranges::lower_bound(cursors, range.first, {}, [](const auto& own) { return own.range.last; });
+    const auto end = std::ranges::upper_bound(cursors, range.last, {}, [](const auto& own) { return own.range.first; });
+    const std::span overlapping(first, end);
+    if (overlapping.empty()) {
+      if (stored.cursor != FeedCursor{range}) AddStep({range}, {.reset = FeedReset::kLoss});
+    } else if (range == HashRange{overlapping.front().range.first, overlapping.back().range.last}) {
+      for (FeedCursor& cursor : overlapping) cursor = stored.cursor.MakeChild(cursor.range);
+      if (overlapping.size() > 1) SplitCursor(range, overlapping);
+    } else {
+      // The map lacks a split that the store has.
+      RemoveCursor(range);
+      for (FeedCursor& cursor : overlapping) AddStep(cursor = {cursor.range}, {.reset = FeedReset::kLoss});
     }
   }
   return cursors;
+}
+
+void IndexWriter::SplitCursor(HashRange parent, std::span<const FeedCursor> children) {
+  KASKADE_COVER("index: a cursor is split");
+  const Generation first_generation = RemoveCursor(parent);
+  for (const FeedCursor& child : children) {
+    if (first_generation != 0) first_generations_[child.range] = first_generation;
+    AddStep(child, {});
+  }
+}
+
+Generation IndexWriter::RemoveCursor(HashRange range) {
+  batch_.cursors[range] = std::nullopt;
+  const auto stale = first_generations_.extract(range);
+  if (!stale) return 0;
+  stale_ranges_.reset();
+  return stale.mapped();
 }
 
 void IndexWriter::AddStep(const FeedCursor& cursor, const FeedStep& step) {
@@ -41,7 +66,7 @@ void IndexWriter::AddStep(const FeedCursor& cursor, const FeedStep& step) {
     stale_ranges_.reset();
   }
   const auto stale = first_generations_.find(cursor.range);
-  batch_.cursors[cursor.range] = {cursor, stale == first_generations_.end() ? 0 : stale->second};
+  batch_.cursors[cursor.range] = StoredCursor{cursor, stale == first_generations_.end() ? 0 : stale->second};
   for (const ObjectRecord& record : step.records) {
     if (IsGroupLocalKey(record.key)) continue;
     batch_bytes_ += sizeof(IndexChange) + record.key.size() + record.metadata.size();

@@ -18,8 +18,11 @@ class IndexWriter {
 
   IndexWriter(const IndexOptions& options, RowStore& store, TaskRunner& runner, StoredIndex index);
 
-  // Returns the stored cursor of each of `ranges`, or a new one. It resets those of a former slice. Call it once.
+  // Returns the stored cursor of each of `ranges` or of its ancestor, or a new one. It resets those of a former slice.
+  // Call it once.
   std::vector<FeedCursor> AssignRanges(std::span<const HashRange> ranges);
+  // Rule F5: replaces the stored cursor of `parent` by `children`, which partition it.
+  void SplitCursor(HashRange parent, std::span<const FeedCursor> children);
   // Records that `cursor` has taken `step`.
   void AddStep(const FeedCursor& cursor, const FeedStep& step);
 
@@ -47,6 +50,8 @@ class IndexWriter {
     std::string next_key{kObjectSpace};
   };
 
+  // Returns the first generation that its range had, or 0.
+  Generation RemoveCursor(HashRange range);
   void StartBatch();
   void StartSweepStep();
 

@@ -111,7 +111,8 @@ Result<StoredIndex> LoadIndex(RowStore& store, const std::string& cluster_id) {
 Status WriteBatch(RowStore& store, const IndexOptions& options, IndexBatch batch) {
   RowTransaction transaction(store, options);
   for (const auto& [range, cursor] : batch.cursors) {
-    transaction.AddWrite(MakeRowKey(kCursorSpace, Encode(range)), Encode(cursor));
+    transaction.AddWrite(MakeRowKey(kCursorSpace, Encode(range)),
+                         cursor ? std::optional(Encode(*cursor)) : std::nullopt);
   }
   if (KASKADE_PLANTED_BUG("index_stores_cursor_without_rows")) {
     KASKADE_RETURN_IF_ERROR(transaction.Commit());

@@ -29,8 +29,8 @@ struct IndexChange {
 
 // Rule I1: records and the cursors that have passed them.
 struct IndexBatch {
-  std::vector<IndexChange> changes;  // Those of one key in their order.
-  std::map<HashRange, StoredCursor> cursors;
+  std::vector<IndexChange> changes;                          // Those of one key in their order.
+  std::map<HashRange, std::optional<StoredCursor>> cursors;  // Unset to remove one.
 };
 
 // Applies `batch` and its effect on the usage in one atomic write.

@@ -35,6 +35,47 @@ SliceFollower::SliceFollower(const Clock& clock, Network& network, const IndexOp
   is_omitted_.resize(groups_.size());
 }
 
+void SliceFollower::HandleSplit() {
+  if (std::ranges::all_of(groups_, [&](const GroupState& group) { return map_.groups.Contains(group.id); })) return;
+  const auto old_groups = std::exchange(groups_, {});
+  const auto old_summaries = std::exchange(summaries_, {});
+  const auto old_rounds = std::exchange(group_rounds_, {});
+  const auto old_tails = std::exchange(tails_, {});
+  const auto was_omitted = std::exchange(is_omitted_, {});
+  group_indexes_.clear();
+  for (NodeState& node : nodes_) node.groups.clear();
+  std::vector<GroupIndex> child_indexes;
+  for (GroupIndex old_index = 0; old_index < old_groups.size(); ++old_index) {
+    const GroupState& old = old_groups[old_index];
+    std::vector<FeedCursor> child_cursors;
+    for (const GroupId leaf : map_.groups.ListLeaves(old.id)) {
+      const GroupIndex index = group_indexes_[leaf] = groups_.size();
+      if (leaf == old.id) {
+        groups_.push_back(old);
+        for (const NodeId node : old.nodes) nodes_[node].groups.push_back(index);
+      } else {
+        groups_.push_back(
+            {leaf, child_cursors.emplace_back(old.cursor.MakeChild(GetGroupRange(map_, leaf))), old.source_round});
+        child_indexes.push_back(index);
+      }
+      summaries_.push_back(old_summaries[old_index]);
+      group_rounds_.push_back(old_rounds[old_index]);
+      is_omitted_.push_back(was_omitted[old_index]);
+      if (const auto tail = old_tails.find(old_index); tail != old_tails.end()) tails_[index] = tail->second;
+    }
+    if (!child_cursors.empty()) writer_.SplitCursor(old.cursor.range, child_cursors);
+  }
+  omitted_count_ = std::ranges::count(is_omitted_, true);
+  blocking_group_ = 0;
+  // The statuses of the children have usually arrived before the map.
+  for (const GroupIndex index : child_indexes) {
+    for (NodeId node = 0; node < nodes_.size(); ++node) UpdateMembership(node, index);
+    UpdateSummary(index);
+    ConfirmGroup(index);
+    RequestPageForRound(index);
+  }
+}
+
 std::optional<SliceFollower::GroupIndex> SliceFollower::FindGroup(GroupId group) const {
   const auto found = group_indexes_.find(group);
   return found == group_indexes_.end() ? std::nullopt : std::optional(found->second);
@@ -231,6 +272,7 @@ void SliceFollower::RequestPage(NodeId node, GroupIndex index) {
 }
 
 std::optional<FeedQuery> SliceFollower::MakeQuery(NodeId node, GroupId group_id) {
+  if (!FindGroup(group_id)) return std::nullopt;
   const GroupIndex index = group_indexes_.at(group_id);
   GroupState& group = groups_[index];
   group.is_page_queued = false;
@@ -244,7 +286,9 @@ std::optional<FeedQuery> SliceFollower::MakeQuery(NodeId node, GroupId group_id)
 
 void SliceFollower::EndQueries(NodeId node, const std::vector<GroupId>& groups) {
   for (const GroupId id : groups) {
-    GroupState& group = groups_[group_indexes_.at(id)];
+    const std::optional<GroupIndex> index = FindGroup(id);
+    if (!index) continue;
+    GroupState& group = groups_[*index];
     if (group.page_node == node) group.page_expiry_time = std::min(group.page_expiry_time, clock_.now);
   }
 }

@@ -33,6 +33,8 @@ class SliceFollower {
   void HandleReply(NodeId node, FeedPollReply&& reply);
   void HandleReply(NodeId node, FeedPageReply&& reply);
   void HandleDisconnect(NodeId node) { EndQueries(node, fetcher_.HandleDisconnect(node)); }
+  // Call as soon as the map has retired groups. Their leaves keep the cursor and the confirmation.
+  void HandleSplit();
 
   // Returns the round that a request which arrives now must wait for.
   Round StartRound();

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/status.h"
 #include "kaskade/batch.h"
 #include "map/map_limits.h"
 #include "map/quorum.h"
@@ -59,6 +60,16 @@ MapDelta ClusterMap::MakeSnapshot() const {
 void ClusterMap::SplitGroup(GroupId group) {
   settings.SetRootGroupCount(groups.GetTree().root_count);
   groups.SetRows(MakeChildRows(groups.GetTree(), group, groups[group], epoch));
+}
+
+Result<GroupId> FindLeaf(const ClusterMap& map, uint64_t group) {
+  const auto id = static_cast<GroupId>(std::min<uint64_t>(group, UINT32_MAX));
+  if (map.groups.Contains(id)) return id;
+  if (map.groups.IsRetired(id)) {
+    return MakeError(StatusCode::kNotFound, "group {} has been split into groups {} and {}", group,
+                     map.groups.GetTree().GetChild(id, 0), map.groups.GetTree().GetChild(id, 1));
+  }
+  return MakeError(StatusCode::kNotFound, "group {} is not one of the {} groups", group, map.groups.GetCount());
 }
 
 std::array<RowChange, 2> MakeChildRows(GroupTree tree, GroupId group, GroupRow row, Epoch epoch) {

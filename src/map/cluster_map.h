@@ -10,6 +10,7 @@
 
 #include "base/records.h"
 #include "base/types.h"
+#include "kaskade/status.h"
 #include "map/cluster_version.h"
 #include "map/leaf_table.h"
 
@@ -137,7 +138,10 @@ struct ClusterMap {
   bool operator==(const ClusterMap&) const = default;
 };
 
-// Rule S1: returns the rows of the two groups that replace `group` from `epoch`.
+// Returns `group` if it exists now, and otherwise kNotFound with the groups that have replaced it, if any.
+Result<GroupId> FindLeaf(const ClusterMap& map, uint64_t group);
+
+// Rule Y1: returns the rows of the two groups that replace `group` from `epoch`.
 std::array<RowChange, 2> MakeChildRows(GroupTree tree, GroupId group, GroupRow row, Epoch epoch);
 
 // Returns the groups of `map` that `delta` retires, in ascending order. Requires: `delta` is not applied yet.

@@ -7,6 +7,7 @@
 #include <bit>
 #include <compare>
 #include <cstdint>
+#include <optional>
 
 #include "base/types.h"
 
@@ -68,6 +69,14 @@ struct GroupTree {
     return static_cast<GroupId>(width - root_count + (((hash >> 32) * width) >> 32));
   }
   bool ContainsHash(GroupId group, uint64_t hash) const { return GetGroupAtDepth(hash, GetDepth(group)) == group; }
+  // Returns the group whose range is `range`, if there is one.
+  std::optional<GroupId> FindGroupOfRange(HashRange range) const {
+    for (int depth = 0; GetWidth(depth) <= kMaxWidth; ++depth) {
+      const GroupId group = GetGroupAtDepth(uint64_t{range.first} << 32, depth);
+      if (GetRange(group) == range) return group;
+    }
+    return std::nullopt;
+  }
 
   bool operator==(const GroupTree&) const = default;
 

@@ -71,6 +71,8 @@ struct MonitorOptions {
   size_t ratifications_per_epoch = 128;
   Duration displacement_probation = 10s;  // Before a node that lost a ballot leads again; doubles with each repetition.
 
+  bool can_split = true;
+
   // Failure policy.
   Duration eviction_delay = 30s;
   // A group with an evicted target gets a metadata-only third voter, so that a second failure costs a failover and not

@@ -29,7 +29,7 @@ enum class ReplyCode : uint8_t {
   kBadChecksum,
   kInvalid,  // Malformed, or past a limit.
   kDenied,   // By MayAccessKeys.
-  kSplit,    // Rule S6: the group is retired. Fetch the map of `map_epoch`, and route again.
+  kSplit,    // Rule Y6: the group is retired. Fetch the map of `map_epoch`, and route again.
 };
 
 // Starts every request about one group.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "client/client_context.h"
@@ -67,6 +68,7 @@ bool ChangeOperation::HandleDisconnect(NodeId node) {
 
 void ChangeOperation::Advance() {
   if (first_tag_ == 0) {
+    if (IsMapBehindCursor()) return RefreshMapIfStuck(TimePoint::min());
     if (Status status = PrepareRound(); !status.ok()) return Finish(status);
     first_tag_ = CreateTag();
   }
@@ -78,8 +80,7 @@ void ChangeOperation::Advance() {
   });
   if (state_->pending_group_count == 0) return Finish(ChangePage{std::move(changes_), /*is_current=*/true});
   const bool is_poll_due = IsDue(state_->next_poll_time);
-  const bool has_new_groups = state_->groups.size() != context_.map.groups.GetCount();
-  if (changes_.size() >= state_->page_size || (is_poll_due && !changes_.empty()) || has_new_groups) {
+  if (changes_.size() >= state_->page_size || (is_poll_due && !changes_.empty())) {
     if (page_requests_.empty()) Finish(ChangePage{std::move(changes_)});
     return;
   }
@@ -95,20 +96,46 @@ void ChangeOperation::Fail(const Status& cause) {
                                       state_->pending_group_count, pending->first)));
 }
 
-Status ChangeOperation::PrepareRound() {
+bool ChangeOperation::IsMapBehindCursor() const {
+  const LeafTable& leaves = context_.map.groups;
+  return state_->groups.empty() && std::ranges::any_of(state_->cursor.groups, [&](const ChangeCursor::Group& group) {
+           const std::optional<GroupId> id = leaves.GetTree().FindGroupOfRange(group.feed.range);
+           return id && !leaves.Contains(*id) && !leaves.IsRetired(*id);
+         });
+}
+
+Status ChangeOperation::FollowGroups() {
   const ClusterMap& map = context_.map;
   ChangeStreamState& state = *state_;
-  KASKADE_RETURN_IF_ERROR(CheckFeedVersion(context_));
-  if (state.groups.size() != map.groups.GetCount()) {
-    const std::vector<GroupId> group_ids = ListGroupsInRange(map, {});
-    std::vector<HashRange> ranges(group_ids.size());
-    std::ranges::transform(group_ids, ranges.begin(), [&](GroupId group) { return GetGroupRange(map, group); });
-    KASKADE_RETURN_IF_ERROR(state.cursor.SetRanges(ranges));
-    state.groups.clear();
-    state.lagging_groups.clear();
-    state.pending_group_count = 0;
-    for (size_t index = 0; index < group_ids.size(); ++index) state.groups[group_ids[index]].cursor_index = index;
+  if (state.groups.size() == map.groups.GetCount()) return {};
+  const std::vector<GroupId> group_ids = ListGroupsInRange(map, {});
+  std::vector<HashRange> ranges(group_ids.size());
+  std::ranges::transform(group_ids, ranges.begin(), [&](GroupId group) { return GetGroupRange(map, group); });
+  KASKADE_RETURN_IF_ERROR(state.cursor.SetRanges(ranges));
+  const auto is_retired = [&](GroupId group) { return !map.groups.Contains(group); };
+  for (auto [parent_id, parent] : std::exchange(state.groups, {})) {
+    parent.is_queued &= !is_retired(parent_id);
+    for (const GroupId leaf : map.groups.ListLeaves(parent_id)) state.groups[leaf] = parent;
   }
+  if (state.pending_group_count != 0) {
+    state.pending_group_count =
+        std::ranges::count_if(state.groups, [](const auto& item) { return !item.second.is_current; });
+  }
+  for (size_t index = 0; index < group_ids.size(); ++index) state.groups[group_ids[index]].cursor_index = index;
+  std::erase_if(state.lagging_groups, is_retired);
+  std::erase_if(failed_groups_, is_retired);
+  std::erase_if(page_requests_, [&](const auto& item) { return is_retired(item.second.group); });
+  return {};
+}
+
+void ChangeOperation::HandleSplit() {
+  if (first_tag_ != 0) KASKADE_CHECK(FollowGroups().ok());
+}
+
+Status ChangeOperation::PrepareRound() {
+  ChangeStreamState& state = *state_;
+  KASKADE_RETURN_IF_ERROR(CheckFeedVersion(context_));
+  KASKADE_RETURN_IF_ERROR(FollowGroups());
   if (state.pending_group_count != 0) return {};
   state.pending_group_count = state.groups.size();
   for (auto& [group_id, group] : state.groups) {

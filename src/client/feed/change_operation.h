@@ -56,6 +56,7 @@ class ChangeOperation final : public ClientOperation {
   void HandleReply(FeedPollReply&& reply) override;
   void HandleReply(FeedPageReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
+  void HandleSplit() override;
   void Advance() override;
   void Fail(const Status& cause) override;
 
@@ -66,7 +67,11 @@ class ChangeOperation final : public ClientOperation {
     TimePoint expiry_time;
   };
 
-  // Follows the groups of the map, and starts a round if none is running.
+  // Whether the cursor was saved after a split that the map lacks.
+  bool IsMapBehindCursor() const;
+  // Rule F5: gives the state the groups of the map. A child continues the round of its parent.
+  Status FollowGroups();
+  // Starts a round if none is running.
   Status PrepareRound();
   void SendPolls();
   void RequestPages();

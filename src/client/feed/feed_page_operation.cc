@@ -1,6 +1,6 @@
 #include "client/feed/feed_page_operation.h"
 
-#include "base/check.h"
+#include "base/status.h"
 #include "client/client_context.h"
 
 namespace kaskade {
@@ -16,7 +16,8 @@ FeedPageOperation::FeedPageOperation(ClientContext& context, FeedPageRequest req
 
 void FeedPageOperation::HandleReply(FeedPageReply&& reply) {
   if (reply.header.tag != request_.tag) return;
-  if (reply.pages.size() != 1 || reply.pages[0].lineage < context_.map.groups[GetQueriedGroup()].lineage) {
+  const GroupRow* row = context_.map.groups.Find(GetQueriedGroup());
+  if (reply.pages.size() != 1 || row == nullptr || reply.pages[0].lineage < row->lineage) {
     next_send_time_ = context_.ComputeRetryTime(attempt_count_);
     return;
   }
@@ -30,7 +31,11 @@ bool FeedPageOperation::HandleDisconnect(NodeId node) {
 }
 
 void FeedPageOperation::Advance() {
-  KASKADE_CHECK(context_.map.groups.Contains(GetQueriedGroup()));
+  if (context_.map.groups.IsRetired(GetQueriedGroup())) {
+    return Fail(MakeError(StatusCode::kNotFound, "group {} has been split", GetQueriedGroup()));
+  }
+  // The ID is from the newer map of another client.
+  if (!context_.map.groups.Contains(GetQueriedGroup())) return RefreshMapIfStuck(TimePoint::min());
   if (!IsDue(next_send_time_)) return;
   if (attempt_count_ == 0) request_.tag = CreateTag();  // A late reply to any attempt is as good.
   if (attempt_count_ != 0) context_.map_cache.RequestRefresh();

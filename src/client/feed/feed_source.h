@@ -19,8 +19,8 @@ class FeedSource {
 
   // Yields ListGroupsInRange of the client's map, without a request. It fails unless the nodes serve the feed.
   virtual void ListFeedGroups(HashRange range, Callback<Result<std::vector<FeedGroup>>> done) = 0;
-  // Asks the primary, or another voter if that gives no page. See FeedPageRequest for `limit`. Requires: the group is
-  // from ListFeedGroups.
+  // Asks the primary, or another voter if that gives no page. See FeedPageRequest for `limit`. Fails with kNotFound
+  // once the group is split. Requires: the group is from ListFeedGroups.
   virtual void ReadFeedPage(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done) = 0;
 };
 

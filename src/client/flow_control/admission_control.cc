@@ -31,11 +31,13 @@ AdmissionControl::AdmissionControl(const Clock& clock, const ClientCoreOptions& 
 
 void AdmissionControl::Submit(AdmissionTicket& ticket, const RequestDescription& request) {
   UpdateWindow();
-  ticket.lane_index_ = 2 * request.group + static_cast<uint32_t>(request.kind);
+  const auto [first_lane, is_new] = first_lane_indexes_.try_emplace(request.group, lanes_.size());
+  if (is_new) lanes_.resize(lanes_.size() + 2);
+  ticket.group_ = request.group;
+  ticket.lane_index_ = first_lane->second + static_cast<uint32_t>(request.kind);
   ticket.payload_size_ = static_cast<uint32_t>(request.payload_size);
   ticket.is_urgent_ = request.is_urgent;
   ticket.arrival_time_ = clock_.now;
-  if (ticket.lane_index_ >= lanes_.size()) lanes_.resize(std::max<size_t>(ticket.lane_index_ + 1, 2 * lanes_.size()));
   if (request.lacks_quorum) StallLane(ticket.lane_index_);
   if (request.is_urgent) return StartLease(ticket, IsStalled(ticket) ? Share::kProbe : Share::kNew);
   if (!AcceptsNewRequest(ticket.lane_index_)) return QueueInLane(ticket);
@@ -165,7 +167,9 @@ void AdmissionControl::RecordOverload(const AdmissionTicket& ticket) {
 }
 
 void AdmissionControl::PrioritizeProbes(GroupId group) {
-  for (uint32_t index = 2 * group; index < std::min<size_t>((2 * group) + 2, lanes_.size()); ++index) {
+  const auto first_lane = first_lane_indexes_.find(group);
+  if (first_lane == first_lane_indexes_.end()) return;
+  for (const uint32_t index : {first_lane->second, first_lane->second + 1}) {
     if (!lanes_[index].is_stalled) continue;
     lanes_[index].prioritized_probe_count = kPrioritizedProbeCount;
     ListIfReady(index);

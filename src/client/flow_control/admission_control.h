@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
 #include <vector>
@@ -31,7 +32,9 @@ class AdmissionTicket {
   bool WasAdmitted() const { return lease_end_ != kNever; }
   // kNever before the first lease.
   TimePoint GetLeaseEnd() const { return lease_end_; }
-  GroupId GetGroup() const { return lane_index_ / 2; }
+  GroupId GetGroup() const { return group_; }
+  // After a split. The request stays in the lane of the parent.
+  void SetGroup(GroupId group) { group_ = group; }
 
  private:
   friend class AdmissionControl;
@@ -52,6 +55,7 @@ class AdmissionTicket {
   TimePoint first_send_time_;
   TimePoint send_time_;    // From which its latency is measured.
   uint32_t sequence_ = 0;  // Its lane's `started_cost` at the start of its lease.
+  GroupId group_ = 0;
   uint32_t lane_index_ = 0;
   uint32_t payload_size_ = 0;
   uint32_t cost_ = 0;
@@ -188,6 +192,7 @@ class AdmissionControl {
   RateLimiter backlog_pacer_{options_.backlog_age / 5};
   TicketList queue_;  // In the order of arrival.
   std::vector<Lane> lanes_;
+  boost::unordered_flat_map<GroupId, uint32_t> first_lane_indexes_;  // Each group has two adjacent lanes.
   // By class, the lanes that had room for a queued request, served in turn.
   std::array<std::deque<uint32_t>, kLaneClassCount> ready_lanes_;
   std::array<size_t, static_cast<size_t>(Share::kCount)> running_costs_{};

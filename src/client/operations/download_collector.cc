@@ -24,7 +24,8 @@ void StartCollection(const std::shared_ptr<Collection>& collection);
 
 // If intact chunks add up to a wrong checksum, each voter in turn is asked for the whole payload.
 bool RetryWithNextVoter(const std::shared_ptr<Collection>& collection) {
-  const VoterSet& voters = collection->context.lock()->map.groups[collection->outcome.group].voters;
+  const ClusterMap& map = collection->context.lock()->map;
+  const VoterSet& voters = map.groups[map.GetGroupOfKey(collection->outcome.key)].voters;
   if (collection->retry_count >= voters.size()) return false;
   collection->outcome.source = voters[voters.size() - ++collection->retry_count].node;
   collection->filled_size = 0;

@@ -40,7 +40,7 @@ NodeId FindDownNodeWithStore(const ClusterMap& map) {
 
 DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range,
                                      bool is_restartable)
-    : TransferOperation(context, outcome.group),
+    : TransferOperation(context, outcome.group, outcome.key),
       key_(std::move(outcome.key)),
       record_(std::move(outcome.record)),
       next_offset_(range.offset),
@@ -379,18 +379,18 @@ void DownloadOperation::HandleReply(PayloadReply&& reply) {
   const auto piece = std::ranges::find_if(
       pieces_, [&](const Piece& other) { return other.tag == tag || Contains(other.late_tags, tag); });
   if (tag == 0 || piece == pieces_.end() || piece->data) return;
-  if (reply.header.row) context_.map_cache.LearnRow(group_, *reply.header.row);
+  if (reply.header.row) context_.map_cache.LearnRow(GetGroup(), *reply.header.row);
   if (reply.header.code != ReplyCode::kOk || !IsChunkValid(reply.chunk, record_, piece->range)) {
     if (tag != piece->tag) return;
     if (reply.header.code == ReplyCode::kOk && record_.blob) {
       context_.network.Send(MakeNodePeer(source_),
-                            DamageReport{group_, *record_.blob, piece->range.offset, piece->range.length});
+                            DamageReport{GetGroup(), *record_.blob, piece->range.offset, piece->range.length});
     }
     std::erase(late_nodes_, source_);
     const bool is_overloaded = reply.header.code == ReplyCode::kOverloaded;
     if (is_overloaded) late_nodes_.push_back(source_);
-    const bool is_booting = reply.header.code == ReplyCode::kNotServing;
-    return LeaveSource(/*is_lacking=*/!is_overloaded && !is_booting);
+    const bool is_transient = reply.header.code == ReplyCode::kNotServing || reply.header.code == ReplyCode::kSplit;
+    return LeaveSource(/*is_lacking=*/!is_overloaded && !is_transient);
   }
   lacking_nodes_.clear();
   loss_time_ = replacement_time_ = kNever;

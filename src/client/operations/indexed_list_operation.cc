@@ -169,7 +169,8 @@ void IndexedListOperation::HandleIndexPage(Source& source, IndexPage&& page) {
   tail_keys_.insert(std::move_iterator(page.tail_keys.begin()), std::move_iterator(page.tail_keys.end()));
   std::vector<GroupId> groups;
   for (const HashRange range : page.omitted_ranges) {
-    for (const GroupId group : ListGroupsInRange(context_.map, range)) {
+    // The server may know a split that this client does not.
+    for (const GroupId group : ListGroupsOverlappingRange(context_.map, range)) {
       if (direct_groups_.insert(group).second) groups.push_back(group);
     }
   }
@@ -248,7 +249,7 @@ std::optional<std::string> IndexedListOperation::DescribeUnavailableGroup() cons
       return description;
   }
   for (const GroupId group : read_groups_) {
-    if (context_.map_cache.LacksQuorum(context_.map.groups[group])) {
+    if (const GroupRow* row = context_.map.groups.Find(group); row && context_.map_cache.LacksQuorum(*row)) {
       return fmt::format("listing: group {} is unavailable", group);
     }
   }

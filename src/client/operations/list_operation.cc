@@ -36,7 +36,9 @@ ListOperation::ListOperation(ClientContext& context, TimePoint deadline, ListOpt
       options_(std::move(options)),
       delimiter_(std::move(delimiter)),
       groups_(std::move(groups)),
-      done_(std::move(done)) {}
+      done_(std::move(done)) {
+  ReplaceRetiredGroups(context.map, groups_);
+}
 
 void ListOperation::HandleAdmission() {
   phase_ = Phase::kAdmitted;
@@ -102,6 +104,18 @@ void ListOperation::SetWakeTime(Stream& stream, TimePoint time) {
 void ListOperation::UpdateWakeTime(Stream& stream) {
   SetWakeTime(stream,
               stream.is_admitted ? TimePoint::min() : std::min(stream.next_send_time, stream.attempts.next_check_time));
+}
+
+// Rule Y9: the leaves continue from the cursor of their stream.
+void ListOperation::HandleSplit() {
+  ReplaceRetiredGroups(context_.map, groups_);
+  for (Range& range : truncated_ranges_) ReplaceRetiredGroups(context_.map, range.groups);
+  for (auto& [id, stream] : streams_) {
+    if (!ReplaceRetiredGroups(context_.map, stream.groups)) continue;
+    KASKADE_COVER("client_listing_follows_split");
+    // A reply to the request in flight could be taken for one about other groups.
+    if (stream.tag != 0) ScheduleRetry(stream);
+  }
 }
 
 // The groups that `range.primary` still leads keep `attempts`.

@@ -30,6 +30,7 @@ class ListOperation final : public ClientOperation, private ListTicket {
   void HandleReply(ListReply&& reply) override;
   void HandleReply(ReadReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
+  void HandleSplit() override;
   void Advance() override;
   void Fail(const Status& cause) override;
 

@@ -35,6 +35,7 @@ class ReadOperation : public ClientOperation {
   std::optional<RequestDescription> DescribeRequest() const override {
     return RequestDescription{RequestKind::kRead, context_.map.GetGroupOfKey(key_), range_.length};
   }
+  void HandleSplit() override { group_ = context_.map.GetGroupOfKey(key_); }
   void Advance() override;
   void Fail(const Status& cause) override;
 

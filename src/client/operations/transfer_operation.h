@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client_context.h"
+#include "kaskade/batch.h"
 
 namespace kaskade {
 
@@ -8,11 +9,16 @@ namespace kaskade {
 // pings show a failure early, and only if another node answers its ping in time.
 class TransferOperation : public ClientOperation {
  protected:
-  TransferOperation(ClientContext& context, GroupId group) : ClientOperation(context, kNever), group_(group) {}
+  TransferOperation(ClientContext& context, GroupId group, std::string_view key)
+      : ClientOperation(context, kNever), group_(group), key_hash_(GetKeyHash(key)) {}
 
-  const GroupRow& GetRow() const { return context_.map.groups[group_]; }
+  // Rule Y8: both children have the blobs, so a transfer continues in the child of its key.
+  GroupId GetGroup() const {
+    return context_.map.groups.Contains(group_) ? group_ : context_.map.GetGroupOfHash(key_hash_);
+  }
+  const GroupRow& GetRow() const { return context_.map.groups[GetGroup()]; }
   RequestHeader MakeHeader(uint64_t tag) const {
-    return {.tag = tag, .group = group_, .row_version = GetRow().version};
+    return {.tag = tag, .group = GetGroup(), .row_version = GetRow().version};
   }
 
   // Returns whether to call PingNode now for a reply that has been awaited since `wait_time`. The pauses grow.
@@ -42,9 +48,10 @@ class TransferOperation : public ClientOperation {
 
   bool IsBeingServed() const override;
 
-  GroupId group_;
+  GroupId group_;  // It may have been split since.
 
  private:
+  const uint64_t key_hash_;
   TimePoint next_ping_time_ = TimePoint::min();
   Duration chunk_time_{};
 };

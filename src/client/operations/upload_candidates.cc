@@ -145,7 +145,7 @@ void UploadOperation::HandleReply(PayloadReply&& reply) {
 void UploadOperation::HandleCandidateReply(const StageReply& reply) {
   const auto candidate = std::ranges::find(candidates_, reply.header.tag, &Candidate::tag);
   if (candidate == candidates_.end()) return;
-  if (reply.header.row) context_.map_cache.LearnRow(group_, *reply.header.row);
+  if (reply.header.row) context_.map_cache.LearnRow(GetGroup(), *reply.header.row);
   if (reply.header.code != ReplyCode::kOk) return RecordFailure(*candidate);
   if (candidate->staged_size) {
     if (reply.staged_size <= *candidate->staged_size) return RecordFailure(*candidate);

@@ -21,7 +21,7 @@ constexpr int kLastSpareFactor = 8;
 }  // namespace
 
 UploadOperation::UploadOperation(ClientContext& context, std::string key, bool is_replayable)
-    : TransferOperation(context, 0),
+    : TransferOperation(context, 0, key),
       key_(std::move(key)),
       blob_(context.CreateRequestId()),
       is_replayable_(is_replayable),
@@ -382,7 +382,7 @@ void UploadOperation::HandleReply(StageReply&& reply) {
   has_no_space_reply_ |= reply.header.code == ReplyCode::kNoSpace;
   if (holder == holders_.end()) return HandleCandidateReply(reply);
   if (holder->complete) return;
-  if (reply.header.row) context_.map_cache.LearnRow(group_, *reply.header.row);
+  if (reply.header.row) context_.map_cache.LearnRow(GetGroup(), *reply.header.row);
   const bool has_left = HasLeftGroup(*holder, reply.header);
   if (tag == holder->query_tag) {
     if (reply.header.code != ReplyCode::kOk && !has_left) return;

@@ -305,6 +305,7 @@ void WriteOperation::HandleRefusal(const WriteReply& reply, NodeId node) {
       if (node == GetRow().primary.node) not_serving_time_ = now;
       return;
     case ReplyCode::kOverloaded:
+    case ReplyCode::kSplit:
       return;
     case ReplyCode::kStaleRequest:
       context_.group_clocks.SetUnixMicroseconds(request_.header.group, reply.suggested_unix_us);

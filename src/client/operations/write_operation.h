@@ -28,6 +28,8 @@ class WriteOperation final : public ClientOperation {
                               .payload_size = request_.payload ? request_.payload->size() : 0,
                               .is_urgent = request_.kind == EntryKind::kPut && !request_.payload};
   }
+  // Rule Y7: the request ID, the timestamp and the uncertain attempts stay. The child's term makes Advance send again.
+  void HandleSplit() override { request_.header.group = context_.map.GetGroupOfKey(request_.key); }
   void Advance() override;
   void Fail(const Status& cause) override;
 

@@ -411,14 +411,4 @@ Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& 
                    blocking_groups.size(), FormatFirstIds(blocking_groups));
 }
 
-Result<GroupId> FindLeaf(const ClusterMap& map, uint64_t group) {
-  const auto id = static_cast<GroupId>(std::min<uint64_t>(group, UINT32_MAX));
-  if (map.groups.Contains(id)) return id;
-  if (map.groups.IsRetired(id)) {
-    return MakeError(StatusCode::kNotFound, "group {} has been split into groups {}", group,
-                     FormatFirstIds(map.groups.ListLeaves(id)));
-  }
-  return MakeError(StatusCode::kNotFound, "group {} is not one of the {} groups", group, map.groups.GetCount());
-}
-
 }  // namespace kaskade

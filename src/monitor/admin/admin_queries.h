@@ -53,7 +53,4 @@ Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& 
 // Also fails, with kUnavailable, while any group is unavailable, since `nodes` may keep a former copy of it (rule C).
 Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& nodes);
 
-// Returns `group` if it exists now, and otherwise kNotFound with the groups that have replaced it, if any.
-Result<GroupId> FindLeaf(const ClusterMap& map, uint64_t group);
-
 }  // namespace kaskade

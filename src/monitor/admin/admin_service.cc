@@ -8,6 +8,7 @@
 #include "monitor/admin/admin_changes.h"
 #include "monitor/admin/admin_log.h"
 #include "monitor/admin/group_release.h"
+#include "monitor/placement/group_split.h"
 #include "monitor/upgrade_policy.h"
 #include "wire/admin_json.h"
 
@@ -241,6 +242,14 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
     return [rate = request.at("bytes_per_s").get<uint64_t>()](EpochBuilder& builder) {
       builder.GetSettings().recovery_bytes_per_s = rate;
       return Status();
+    };
+  }
+  if (command == "split") {
+    return [this, groups = request.at("group_ids").get<std::vector<uint64_t>>(),
+            is_forced = request.value("force", false)](EpochBuilder& builder) {
+      if (!view_.options.can_split)
+        return Status(StatusCode::kInvalidArgument, "this build's disk store cannot split groups");
+      return SplitGroups(builder, view_.reports, groups, is_forced);
     };
   }
   if (command == "trust-disks") {

@@ -53,7 +53,7 @@ class EpochBuilder {
   GroupRow& EditRow(GroupId group);
   // Adds a group with an empty row. Requires: the base has no groups.
   GroupId AddRootGroup();
-  // Rule S1: both children get the row that `group` has when the record is made. Requires: cluster version 3.
+  // Rule Y1: both children get the row that `group` has when the record is made. Requires: cluster version 3.
   void SplitGroup(GroupId group);
   bool IsSplit(GroupId group) const { return split_groups_.contains(group); }
   void StartTerm(GroupId group, Member primary);

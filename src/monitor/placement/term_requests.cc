@@ -12,16 +12,21 @@ bool TermRequestQueue::IsCurrent(const TermRequest& request) const {
 }
 
 void TermRequestQueue::AddRequest(NodeId sender, const TermRequest& request) {
-  if (!IsCurrent(request) || !NamesNode(map_.groups[request.group], sender) || !map_.GetNode(sender).up) return;
+  const std::optional<GroupId> leaf = map_.groups.FindCoveringLeaf(request.group);
+  if (!leaf || !NamesNode(map_.groups[*leaf], sender) || !map_.GetNode(sender).up) return;
+  if (*leaf != request.group && map_.HasVersion(ClusterVersion::kUpgradedClients)) forked_groups_.insert(*leaf);
+  if (!IsCurrent(request)) return;
   TermRequest& queued = requests_[request.group];
   if (request.term >= queued.term) queued = request;
 }
 
 void TermRequestQueue::HandleMapChange() {
   std::erase_if(requests_, [&](const auto& entry) { return !IsCurrent(entry.second); });
+  std::erase_if(forked_groups_, [&](GroupId group) { return !map_.groups.Contains(group); });
 }
 
 void TermRequestQueue::ApplyRequests(EpochBuilder& builder, const ReportTable& reports) const {
+  for (const GroupId group : forked_groups_) builder.SplitGroup(group);
   for (const auto& [group, request] : requests_) {
     const GroupRow& row = builder.GetRow(group);
     if (row.term == Term(builder.GetEpoch())) continue;

@@ -72,7 +72,7 @@ void RowChangeQueue::AddRequest(NodeId sender, const RowChangeRequest& request) 
 }
 
 void RowChangeQueue::HandleMapChange() {
-  // Rule S2: this also drops the requests for retired groups.
+  // Rule Y2: this also drops the requests for retired groups.
   std::erase_if(requests_, [&](const auto& entry) {
     const GroupRow* row = map_.groups.Find(entry.first);
     return row == nullptr || row->version != entry.second.row_version;

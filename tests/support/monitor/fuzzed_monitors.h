@@ -35,7 +35,7 @@ class FuzzedMonitors {
   void RunAction(NodeId node) {
     const ScriptedNode& scripted = cluster_.nodes[node];
     const PeerId peer = MakeNodePeer(node);
-    const auto group = static_cast<GroupId>(node % GetMap().groups.GetCount());
+    const GroupId group = GetMap().groups.GetIds()[node % GetMap().groups.GetCount()];
     const GroupRow row = GetMap().groups[group];
     NodeStatus status = scripted.status;
     status.map_epoch = scripted.map_epoch;
@@ -78,18 +78,19 @@ class FuzzedMonitors {
   }
 
   void SendAdminRequest() {
-    constexpr std::array kCommands{"health",      "status",       "explain",          "rebuild-map",
-                                   "ok-to-stop",  "throttle",     "safe-to-destroy",  "remove",
-                                   "maintenance", "declare-lost", "change-membership"};
+    constexpr std::array kCommands{"health",      "status",       "explain",           "rebuild-map",
+                                   "ok-to-stop",  "throttle",     "safe-to-destroy",   "remove",
+                                   "maintenance", "declare-lost", "change-membership", "split"};
     const auto draw_list = [this] { return generator_.Generate<std::vector<uint64_t>>(); };
     nlohmann::json request = {{"command", kCommands[generator_.DrawBelow(kCommands.size())]},
                               {"enabled", generator_.Generate<bool>()},
                               {"epoch", GetMap().epoch},
                               {"destroyed", generator_.Generate<std::vector<std::string>>()}};
     for (const char* field : {"group", "bytes_per_s", "max_status_age_us"}) request[field] = generator_.DrawNumber();
-    for (const char* field : {"nodes", "added", "drained", "generations"}) request[field] = draw_list();
-    request["groups"].push_back(
-        {{"group", request["group"]}, {"row_version", GetMap().groups[0].version.value()}, {"survivors", draw_list()}});
+    for (const char* field : {"nodes", "added", "drained", "generations", "group_ids"}) request[field] = draw_list();
+    request["groups"].push_back({{"group", request["group"]},
+                                 {"row_version", GetMap().groups[GetMap().groups.GetIds()[0]].version.value()},
+                                 {"survivors", draw_list()}});
     cluster_.SendToMonitors(MonitorTestCluster::kAdmin, AdminRequest{generator_.DrawNumber(), FormatJson(request)});
   }
 

@@ -1,0 +1,38 @@
+#include "monitor/placement/group_split.h"
+
+#include "base/status.h"
+
+namespace kaskade {
+
+Status CheckReadyForSplit(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
+  for (const Member voter : builder.GetRow(group).voters) {
+    if (builder.GetNode(voter.node).full) {
+      return MakeError(StatusCode::kNoSpace, "group {} is not split while the disk of node {} is full", group,
+                       voter.node);
+    }
+  }
+  if (reports.GetGroupState(group) == GroupState::kClean && !reports.GetBallotAge(group)) return {};
+  return MakeError(StatusCode::kUnavailable, "group {} is not split until it is clean; see `kaskade explain {}`", group,
+                   group);
+}
+
+Status SplitGroups(EpochBuilder& builder, const ReportTable& reports, const std::vector<uint64_t>& groups,
+                   bool is_forced) {
+  const ClusterMap& map = builder.GetBase().map;
+  if (!map.HasVersion(ClusterVersion::kUpgradedClients)) {
+    return {StatusCode::kConditionFailed, "splits need cluster version 3; run `kaskade finish-upgrade`"};
+  }
+  for (const uint64_t number : groups) {
+    if (number <= UINT32_MAX && map.groups.IsRetired(number)) continue;
+    const Result<GroupId> group = FindLeaf(map, number);
+    KASKADE_RETURN_IF_ERROR(group.status());
+    if (!map.groups.GetTree().CanSplit(*group)) {
+      return MakeError(StatusCode::kInvalidArgument, "group {} has too few hashes for another split", *group);
+    }
+    if (!is_forced) KASKADE_RETURN_IF_ERROR(CheckReadyForSplit(builder, reports, *group));
+    builder.SplitGroup(*group);
+  }
+  return {};
+}
+
+}  // namespace kaskade
