@@ -140,7 +140,8 @@ def run_gateway(
     address = f"{cluster.get_host()}:{find_free_port(cluster)}"
     endpoint.url, endpoint.ca_file = f"{'https' if ca_file else 'http'}://{address}", ca_file
     command = [BINARY, "-c", cluster.config_path, "gateway", "--listen", address, f"--threads={thread_count}", *options]
-    with log_path.open("ab") if log_path else contextlib.nullcontext() as log_file:
+    with contextlib.ExitStack() as stack:
+        log_file = stack.enter_context(log_path.open("ab")) if log_path else None
         process = subprocess.Popen(list(map(str, command)), stderr=log_file)
     try:
         wait_until(lambda: process.poll() is not None or is_listening(endpoint.get_address()), "gateway start")
