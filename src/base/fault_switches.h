@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <string_view>
 
 #include "base/clock.h"
 #include "kaskade/status.h"
@@ -44,6 +45,8 @@ struct FaultSwitches {
   DeviceCounters device_counters;
   // Not a fault. A node does at once what it would do to its store as that ages, and then clears this.
   std::atomic<bool> ages_store;
+  std::atomic<uint32_t> steal_permille;  // The share of the time in which a node does not run.
+  std::atomic<uint32_t> mean_pause_us;
 };
 
 // Maps `path`, creating it with zeros if it does not exist.
@@ -55,5 +58,9 @@ inline Duration GetInjectionResolution(Duration delay) { return std::clamp<Durat
 
 // Sleeps for `configured_delay`, or as `switches` say, which may be null.
 void SleepForSyncDelay(Duration configured_delay, const FaultSwitches* switches);
+
+// Sleeps if `switches` suspend `node` at this time. Pauses start at random, and their lengths are exponentially
+// distributed. Half of them hit all nodes of `rack` at once.
+void SleepForStolenTime(const FaultSwitches& switches, std::string_view rack, uint32_t node);
 
 }  // namespace kaskade

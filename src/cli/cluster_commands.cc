@@ -66,6 +66,8 @@ struct FaultParameters {
   std::optional<double> sync_delay_ms;
   std::optional<double> network_delay_ms;
   std::optional<double> mbit_per_s;
+  std::optional<double> steal_percent;
+  std::optional<double> pause_ms;
 };
 
 Status ApplyParameters(const FaultParameters& parameters, Fault& fault) {
@@ -83,6 +85,10 @@ Status ApplyParameters(const FaultParameters& parameters, Fault& fault) {
       apply("--sync-delay-ms", parameters.sync_delay_ms, kSlowDisk, ConvertDelayToMicroseconds, fault.sync_delay_us));
   KASKADE_RETURN_IF_ERROR(apply("--network-delay-ms", parameters.network_delay_ms, kSlowNetwork,
                                 ConvertDelayToMicroseconds, fault.network_delay_us));
+  KASKADE_RETURN_IF_ERROR(
+      apply("--steal-percent", parameters.steal_percent, kStealCpu, ConvertStealToPermille, fault.steal_permille));
+  KASKADE_RETURN_IF_ERROR(
+      apply("--pause-ms", parameters.pause_ms, kStealCpu, ConvertDelayToMicroseconds, fault.mean_pause_us));
   return apply("--mbit-per-s", parameters.mbit_per_s, kLimitLink, ConvertRateToKilobits, fault.link_kbit_per_s);
 }
 
@@ -116,6 +122,9 @@ void AddFaultCommand(CommandLine& command_line, CLI::App& parent) {
   command.add_option("--network-delay-ms", parameters.network_delay_ms,
                      "For slow-network: the one-way delay (default 100)");
   command.add_option("--mbit-per-s", parameters.mbit_per_s, "For limit-link: the rate in each direction (default 10)");
+  command.add_option("--steal-percent", parameters.steal_percent,
+                     "For steal-cpu: the share of the time in pauses (default 20)");
+  command.add_option("--pause-ms", parameters.pause_ms, "For steal-cpu: the mean length of a pause (default 20)");
   command.add_option("--seed", arguments->seed, "For corrupt and power-loss: selects the damage (default: random)");
 }
 

@@ -91,6 +91,17 @@ void ReportTable::HandleCopyLag(NodeId node, const CopyLagReport& report) {
   EditObservation(node).next_copy_lag = std::chrono::microseconds(report.lag_us);
 }
 
+void ReportTable::HandlePauseReport(NodeId node, const PauseReport& report) {
+  EditObservation(node).reported_pause.Record(report, clock_.now);
+}
+
+// The primaries that these changes move then share a few epochs.
+void ReportTable::UpdatePauses() {
+  if (clock_.now < pause_update_time_) return;
+  pause_update_time_ = clock_.now + options_.handoff_interval;
+  for (NodeObservation& observation : nodes_) observation.pause = observation.reported_pause.GetValue(clock_.now);
+}
+
 // The ballots within one probation count once. A node that has then led for as long again starts anew.
 void ReportTable::RecordDisplacement(NodeObservation& observation) const {
   const TimePoint now = clock_.now;

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "liveness/pause_history.h"
 #include "monitor/monitor.h"
 #include "monitor/options.h"
 #include "monitor/state.h"
@@ -35,6 +36,8 @@ struct NodeObservation {
 
   Duration displacement_probation{};  // Its length after the node last lost a ballot.
   TimePoint displacement_end_time;
+  ReportedPause reported_pause;
+  Duration pause{};  // The recurring pause that it had reported at the start of the current `handoff_interval`.
 };
 
 // The newest reports of nodes about themselves and their groups, judged against the current map.
@@ -44,6 +47,7 @@ class ReportTable {
 
   void HandleStatus(NodeId node, NodeStatus&& status);
   void HandleCopyLag(NodeId node, const CopyLagReport& report);
+  void HandlePauseReport(NodeId node, const PauseReport& report);
   void HandleQuarantineReport(NodeId node, const QuarantineReport& report);
   void HandleStorageReport(NodeId node, StorageReport&& report) {
     usage_.HandleReport(node, std::exchange(report.groups, {}));
@@ -54,6 +58,9 @@ class ReportTable {
 
   // Call in each `policy_interval` for each node that is up.
   void UpdateSilence(NodeId node, bool is_heard);
+
+  // Call in each `policy_interval`.
+  void UpdatePauses();
 
   // `nodes`, in order, have failed while the witnesses form no quorum to record that.
   void SetUnrecordedFailures(std::vector<NodeId> nodes) { unrecorded_failures_ = std::move(nodes); }
@@ -139,6 +146,7 @@ class ReportTable {
   std::vector<NodeId> unrecorded_failures_;
   boost::unordered_flat_map<GroupId, GroupReport> groups_;  // One for each group of the map.
   std::deque<RecoverySample> recovery_samples_;             // Objects recovered since each time, until the next.
+  TimePoint pause_update_time_;
 };
 
 }  // namespace kaskade

@@ -91,7 +91,9 @@ using MessageVariant = std::variant<
     // group_messages.h
     PayloadFloorNotice, VerificationRequest, VerificationReply,
     // monitor_messages.h
-    StorageReport>;
+    StorageReport,
+    // takeover_messages.h
+    PauseReport>;
 
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.

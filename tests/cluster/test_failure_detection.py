@@ -90,6 +90,15 @@ def test_slow_disk_loses_its_primaries_and_stays_up(cluster):
         cluster.apply_fault("slow-disk", "node:3", sync_delay_ms=1)
 
 
+def test_noisy_node_hands_off_its_primaries_and_stays_up(cluster):
+    with cluster.run_verified_load():
+        cluster.apply_fault("steal-cpu", "node:3", steal_percent=50, pause_ms=60)
+        wait_until(lambda: cluster.get_nodes()[3]["pause_ms"] >= 48, "node 3 reports its pauses")
+        wait_until(lambda: cluster.get_nodes()[3]["primary_count"] == 0, "node 3 leads no group")
+        assert cluster.get_nodes()[3]["up"]
+        cluster.apply_fault("heal", "node:3")
+
+
 def test_stopping_node_is_marked_down_before_it_exits(cluster):
     pid = cluster.get_pid("node-4")
     with cluster.run_verified_load():

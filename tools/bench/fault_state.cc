@@ -49,6 +49,7 @@ void FaultState::Apply(const Fault& fault, Component component) {
       flags.ignores_peers = true;
       break;
     case kAccusePeers:
+    case kStealCpu:  // It is noise, so a takeover that it causes is false.
     case kAgeStore:
     case kWipe:
     case kSnapshot:

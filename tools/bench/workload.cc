@@ -114,6 +114,10 @@ void ReadFault(JsonReader& reader, Workload& workload) {
   } else if (fault->action == FaultAction::kLimitLink) {
     const std::optional<double> mbit_per_s = reader.ReadNumber("mbit_per_s", 0, kMaxLinkMbitPerS);
     if (mbit_per_s) fault->link_kbit_per_s = *ConvertRateToKilobits("mbit_per_s", *mbit_per_s);
+  } else if (fault->action == FaultAction::kStealCpu) {
+    const std::optional<double> percent = reader.ReadNumber("steal_percent", 0, kMaxStealPercent);
+    if (percent) fault->steal_permille = *ConvertStealToPermille("steal_percent", *percent);
+    fault->mean_pause_us = ReadDelay(reader, "pause_ms").value_or(fault->mean_pause_us);
   }
   double every_s = 0;
   uint64_t count = 1;

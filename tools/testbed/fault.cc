@@ -12,9 +12,9 @@ namespace {
 
 // Both are in the order of their enum.
 constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"kill",         "stop",         "restart",      "pause",      "resume",    "power-loss", "isolate",
-     "heal",         "wipe",         "snapshot",     "rollback",   "slow-disk", "corrupt",    "fill-disk",
-     "ignore-peers", "accuse-peers", "slow-network", "limit-link", "none",      "block-disk", "age-store"});
+    {"kill",         "stop",       "restart",  "pause",      "resume",    "power-loss", "isolate",      "heal",
+     "wipe",         "snapshot",   "rollback", "slow-disk",  "corrupt",   "fill-disk",  "ignore-peers", "accuse-peers",
+     "slow-network", "limit-link", "none",     "block-disk", "age-store", "steal-cpu"});
 constexpr auto kTargetNames =
     std::to_array<std::string_view>({"node:", "rack:", "monitor:", "monitor:leader", "all", "gateway", "index:"});
 
@@ -31,6 +31,11 @@ Result<FaultTarget> ParseTarget(std::string_view text) {
   return MakeError(StatusCode::kInvalidArgument,
                    "unknown target {:?}; expected node:N, rack:N, monitor:N, monitor:leader, index:N, gateway or all",
                    text);
+}
+
+Status CheckRange(std::string_view name, double value, double max_value) {
+  if (value >= 0 && value <= max_value) return {};
+  return MakeError(StatusCode::kInvalidArgument, "{} is {}; expected 0 to {}", name, value, max_value);
 }
 
 }  // namespace
@@ -80,7 +85,8 @@ std::string ListActionNames() { return fmt::format("{}", fmt::join(kActionNames,
 bool IsNodeAction(FaultAction action) {
   using enum FaultAction;
   return action == kWipe || action == kSnapshot || action == kRollback || action == kCorrupt || action == kFillDisk ||
-         action == kIgnorePeers || action == kAccusePeers || action == kBlockDisk || action == kAgeStore;
+         action == kIgnorePeers || action == kAccusePeers || action == kBlockDisk || action == kAgeStore ||
+         action == kStealCpu;
 }
 
 bool IsRecoveryAction(FaultAction action) {
@@ -89,17 +95,18 @@ bool IsRecoveryAction(FaultAction action) {
 }
 
 Result<uint32_t> ConvertDelayToMicroseconds(std::string_view name, double delay_ms) {
-  if (std::isnan(delay_ms) || delay_ms < 0 || delay_ms > kMaxDelayMs) {
-    return MakeError(StatusCode::kInvalidArgument, "{} is {}; expected 0 to {}", name, delay_ms, kMaxDelayMs);
-  }
+  KASKADE_RETURN_IF_ERROR(CheckRange(name, delay_ms, kMaxDelayMs));
   return static_cast<uint32_t>(std::lround(delay_ms * 1000));
 }
 
 Result<uint32_t> ConvertRateToKilobits(std::string_view name, double mbit_per_s) {
-  if (std::isnan(mbit_per_s) || mbit_per_s < 0 || mbit_per_s > kMaxLinkMbitPerS) {
-    return MakeError(StatusCode::kInvalidArgument, "{} is {}; expected 0 to {}", name, mbit_per_s, kMaxLinkMbitPerS);
-  }
+  KASKADE_RETURN_IF_ERROR(CheckRange(name, mbit_per_s, kMaxLinkMbitPerS));
   return static_cast<uint32_t>(std::ceil(mbit_per_s * 1000));
+}
+
+Result<uint32_t> ConvertStealToPermille(std::string_view name, double percent) {
+  KASKADE_RETURN_IF_ERROR(CheckRange(name, percent, kMaxStealPercent));
+  return static_cast<uint32_t>(std::ceil(percent * 10));
 }
 
 }  // namespace kaskade

@@ -30,6 +30,7 @@ enum class FaultAction : uint8_t {
   kNone,
   kBlockDisk,
   kAgeStore,
+  kStealCpu,
 };
 
 struct FaultTarget {
@@ -51,6 +52,8 @@ struct Fault {
   uint64_t seed = 0;                    // For kCorrupt and kPowerLoss.
   uint32_t network_delay_us = 100'000;  // For kSlowNetwork; 0 restores the cluster's delay.
   uint32_t link_kbit_per_s = 10'000;    // For kLimitLink; 0 ends the limit.
+  uint32_t steal_permille = 200;        // For kStealCpu; 0 ends it.
+  uint32_t mean_pause_us = 20'000;      // For kStealCpu.
 };
 
 // `direction` is empty, or for "isolate" and "heal" either "in" or "out". An error names the valid values.
@@ -68,10 +71,13 @@ bool IsRecoveryAction(FaultAction action);
 
 inline constexpr double kMaxDelayMs = 600'000;
 inline constexpr double kMaxLinkMbitPerS = 1'000'000;
+inline constexpr double kMaxStealPercent = 90;
 
 // Converts a delay that a user gave under `name`, and checks its range.
 Result<uint32_t> ConvertDelayToMicroseconds(std::string_view name, double delay_ms);
 // The same for a rate.
 Result<uint32_t> ConvertRateToKilobits(std::string_view name, double mbit_per_s);
+// The same for a share of the time.
+Result<uint32_t> ConvertStealToPermille(std::string_view name, double percent);
 
 }  // namespace kaskade

@@ -68,6 +68,9 @@ Status SetSwitches(const ClusterLayout& layout, const Fault& fault, std::span<co
       switches->network_delay_us = fault.network_delay_us;
     } else if (fault.action == FaultAction::kLimitLink) {
       switches->link_kbit_per_s = fault.link_kbit_per_s;
+    } else if (fault.action == FaultAction::kStealCpu) {
+      switches->mean_pause_us = fault.mean_pause_us;
+      switches->steal_permille = fault.steal_permille;
     } else if (fault.action == FaultAction::kAgeStore) {
       switches->ages_store = true;
     } else if (fault.action == FaultAction::kBlockDisk) {
@@ -173,6 +176,7 @@ Status ApplyAction(const ClusterLayout& layout, const Fault& fault, std::span<co
     case kLimitLink:
     case kBlockDisk:
     case kAgeStore:
+    case kStealCpu:
     case kFillDisk:
     case kIgnorePeers:
     case kAccusePeers:

@@ -82,6 +82,7 @@ Status ClearFaultSwitches(const ClusterLayout& layout, Component component) {
   (*switches)->block_syncs = false;
   (*switches)->is_opening_store = false;
   (*switches)->ages_store = false;
+  (*switches)->steal_permille = 0;
   return {};
 }
 

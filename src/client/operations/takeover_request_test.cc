@@ -125,9 +125,9 @@ TEST_F(TakeoverRequestTest, StuckWriteAsksForATakeoverAlthoughItsPrimaryAnswers)
   const auto answer_pings_for = [&](Duration duration) {
     for (const TimePoint end = clock_.now + duration; clock_.now < end; AdvanceTime(1ms)) Deliver(0, MapUpdate());
   };
-  answer_pings_for(3 * options_.write_hedge_delay.initial);
+  answer_pings_for(options_.write_hedge_delay.initial - 2ms);
   EXPECT_THAT(TakeRequests<SuspicionHint>(), IsEmpty());
-  answer_pings_for(2 * options_.write_hedge_delay.initial);
+  answer_pings_for(4ms);
   EXPECT_THAT(GetNodes(TakeRequests<SuspicionHint>()), ElementsAre(2));
 }
 

@@ -215,7 +215,8 @@ void WriteOperation::UpdateHedgeCount() {
   if ((is_overdue || has_failed) && TryHedge(start_time_, primary)) {
     KASKADE_COVER("client_hedges_write");
     // A primary may answer this client but not its voters.
-    if (++hedge_count_ == kReplicaCount - 1) context_.health.RequestTakeover(row);
+    context_.health.RequestTakeover(row);
+    ++hedge_count_;
     hedge_time_ = context_.clock.now + kSecondHedgeFactor * delay;
   } else if (context_.clock.now >= hedge_time_) {
     hedge_time_ = context_.clock.now + delay;

@@ -9,6 +9,10 @@
 namespace kaskade {
 namespace {
 
+// The ratios of recurring pauses above which a primary leaves a node, and below which it returns.
+constexpr int kHandoffPauseRatio = 4;
+constexpr int kReturnPauseRatio = 2;
+
 // Higher is worse for a primary. A full disk still serves reads and deletes on time.
 int GetImpairment(const NodeRecord& record) {
   if (record.slow) return 2;
@@ -80,34 +84,54 @@ bool HasVoterChanged(const EpochBuilder& builder, const GroupRow& row) {
   });
 }
 
-// Returns the first of the least impaired targets that may take over `group` and that its primary reported in `list`.
+// Whether `target` may take over `group`, and its primary reported it in `list`.
+bool MaySucceed(const EpochBuilder& builder, const ReportTable& reports, GroupId group, TargetSet GroupHealth::* list,
+                NodeId target) {
+  const NodeRecord& record = builder.GetNode(target);
+  return record.up && !record.slow && record.incarnation != Incarnation(builder.GetEpoch()) &&
+         Contains(builder.GetRow(group).voters, builder.GetMember(target)) && reports.IsListed(group, list, target);
+}
+
+// Returns the first of the least impaired targets that may succeed the primary of `group`.
 std::optional<Member> FindSuccessorTarget(const EpochBuilder& builder, const ReportTable& reports, GroupId group,
                                           TargetSet GroupHealth::* list) {
   const GroupRow& row = builder.GetRow(group);
   std::optional<Member> best;
   for (const NodeId target : row.targets) {
-    const Member member = builder.GetMember(target);
-    const NodeRecord& record = builder.GetNode(target);
-    if (!record.up || record.slow || record.incarnation == Incarnation(builder.GetEpoch()) ||
-        !Contains(row.voters, member))
-      continue;
-    if (!reports.IsListed(group, list, target)) continue;
-    if (!best || GetImpairment(record) < GetImpairment(builder.GetNode(best->node))) best = member;
+    if (!MaySucceed(builder, reports, group, list, target)) continue;
+    if (!best || GetImpairment(builder.GetNode(target)) < GetImpairment(builder.GetNode(best->node)))
+      best = builder.GetMember(target);
   }
   return best;
 }
 
 // Returns the voter that should take over `group` from its live primary now, if any.
-std::optional<Member> ChooseHandoff(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
+std::optional<Member> ChooseHandoff(const EpochBuilder& builder, const ReportTable& reports,
+                                    const MonitorOptions& options, GroupId group) {
   const GroupRow& row = builder.GetRow(group);
-  const std::optional<Member> complete = FindSuccessorTarget(builder, reports, group, &GroupHealth::complete_members);
   if (!Contains(row.targets, row.primary.node)) {
+    const std::optional<Member> complete = FindSuccessorTarget(builder, reports, group, &GroupHealth::complete_members);
     return complete ? complete : FindSuccessorTarget(builder, reports, group, &GroupHealth::current_voters);
   }
+  const auto is_ready = [&](NodeId target) {
+    const NodeRecord& record = builder.GetNode(target);
+    return MaySucceed(builder, reports, group, &GroupHealth::complete_members, target) && !record.full &&
+           !reports.IsOnProbation(target) && !reports.IsDisplaced(target);
+  };
+  // Writes wait for each pause of the primary, but not for that of one follower.
+  const auto get_pause = [&](NodeId node) {
+    return std::max(reports.GetObservation(node).pause, options.noisy_pause / kHandoffPauseRatio);
+  };
+  const Duration primary_pause = get_pause(row.primary.node);
   const NodeId preferred = row.targets[0];
-  const bool is_ready = complete && complete->node == preferred && !builder.GetNode(preferred).full &&
-                        !reports.IsOnProbation(preferred) && !reports.IsDisplaced(preferred);
-  return is_ready ? complete : std::nullopt;
+  if (preferred != row.primary.node && is_ready(preferred) && get_pause(preferred) < kReturnPauseRatio * primary_pause)
+    return builder.GetMember(preferred);
+  std::optional<Member> quietest;
+  for (const NodeId target : row.targets) {
+    if (kHandoffPauseRatio * get_pause(target) > primary_pause || !is_ready(target)) continue;
+    if (!quietest || get_pause(target) < get_pause(quietest->node)) quietest = builder.GetMember(target);
+  }
+  return quietest;
 }
 
 // Voters know of no probation, so a node may win a ballot during its own. Any appointment starts a term, so one of
@@ -181,9 +205,12 @@ void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const M
   std::vector<size_t> handoff_counts(builder.GetNodes().size());
   for (const GroupId group : builder.GetGroupIds()) {
     const GroupRow& row = builder.GetRow(group);
-    if (row.primary.node == row.targets[0] || builder.IsRowEdited(group) || builder.CountLiveVoters(row) < 2) continue;
+    const bool is_noisy = reports.GetObservation(row.primary.node).pause >= options.noisy_pause;
+    if ((row.primary.node == row.targets[0] && !is_noisy) || builder.IsRowEdited(group) ||
+        builder.CountLiveVoters(row) < 2)
+      continue;
     if (reports.GetBallotAge(group)) continue;
-    const std::optional<Member> successor = ChooseHandoff(builder, reports, group);
+    const std::optional<Member> successor = ChooseHandoff(builder, reports, options, group);
     if (!successor || ++handoff_counts[successor->node] > options.handoffs_per_node) continue;
     KASKADE_COVER("monitor: primary handed off");
     builder.StartTerm(group, *successor);

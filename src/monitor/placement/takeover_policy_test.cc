@@ -87,5 +87,27 @@ TEST_F(TakeoverPolicyTest, RatifiesABallotAndHandsBackAfterAGrowingProbation) {
   }
 }
 
+TEST_F(TakeoverPolicyTest, NoisyPrimaryHandsOffOnlyToAFarQuieterVoter) {
+  cluster_.StartAll();
+  const GroupRow before = GetRow();
+  const auto report_pauses = [&](uint32_t primary_ms, uint32_t successor_ms, uint32_t third_ms) {
+    for (Duration time{}; time < cluster_.options.handoff_interval + 3s; time += 1s) {
+      cluster_.SendToMonitors(MakeNodePeer(before.primary.node), PauseReport{1000 * primary_ms});
+      cluster_.SendToMonitors(MakeNodePeer(GetSuccessor(before).node), PauseReport{1000 * successor_ms});
+      cluster_.SendToMonitors(MakeNodePeer(GetThirdVoter(before).node), PauseReport{1000 * third_ms});
+      cluster_.RunFor(1s);
+    }
+  };
+  report_pauses(16, 0, 0);
+  report_pauses(64, 32, 24);
+  EXPECT_EQ(GetRow(), before);
+  report_pauses(64, 16, 4);
+  EXPECT_EQ(GetRow().primary, GetThirdVoter(before));
+  report_pauses(16, 0, 4);
+  EXPECT_EQ(GetRow().primary, GetThirdVoter(before));
+  cluster_.RunFor(GetRepetitionTimeout(kPauseReportInterval) + cluster_.options.handoff_interval + 3s);
+  EXPECT_EQ(GetRow().primary, before.primary) << "the reports have expired";
+}
+
 }  // namespace
 }  // namespace kaskade

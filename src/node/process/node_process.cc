@@ -226,6 +226,7 @@ class NodeProcess final : private Actor {
 
   TimePoint Poll() override {
     if (!node_) return starting_node_->Poll();
+    if (fault_switches_) SleepForStolenTime(*fault_switches_, options_.node.rack, options_.node.id);
     // The node registers in its first Poll.
     TimePoint node_deadline = address_check_->HasPassed() ? kNever : address_check_->Poll();
     if (address_check_->HasPassed()) {
