@@ -28,6 +28,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} groups wait for node {{ $labels.node }}. Start it, or run kaskade trust-disks."
+      - alert: KaskadeSinglePointOfFailure
+        expr: max by (kind, name) (kaskade_monitor_groups_at_risk and on (instance) kaskade:leader) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of {{ $labels.kind }} {{ $labels.name }} would stop {{ $value }} groups. Add nodes in another one."
       - alert: KaskadeNoLeadingMonitor
         expr: absent(kaskade_monitor_leader == 1)
         for: 30s

@@ -5,7 +5,7 @@
 **Cause.** Only targets had a rack rule. A primary replaced any voter by its first ready learner, a spare stand-in voted after a second failure whatever its rack, a lone voter got a
 target in its own rack, and rule X took any second node. The balancer also ignored the rack of a drained target.
 
-**Fix.** One limit, in `src/map/rack_rule.h`, which the primary applies and the monitor enforces. It comes from the row's targets, since nodes do not know which racks the monitors plan with. So a cluster of 2 racks needs no special case.
+**Fix.** One limit, in `src/map/domain_rule.h`, which the primary applies and the monitor enforces. It comes from the row's targets, since nodes do not know which racks the monitors plan with. So a cluster of 2 racks needs no special case.
 
 Two exceptions remain, both by an operator's command. `declare-lost` takes two nodes of one rack if all others are given up. `rebuild-map` must take the two highest logs, and the primary then corrects the set.
 

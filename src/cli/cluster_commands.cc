@@ -51,6 +51,12 @@ void AddStartCommand(CommandLine& command_line, CLI::App& parent) {
   command.add_option("--network-delay-ms", arguments->network_delay_ms, "One-way delay of every message (default 0)");
   command.add_option("--capacity-bytes", options.capacity_bytes, "Disk size of each node (default: the file system's)");
   command
+      .add_option("--disk-ratios", options.disk_ratios,
+                  "Such as 1,2,4: the nodes of each rack multiply --capacity-bytes by these in turn")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--nodes-per-host", options.nodes_per_host, "Nodes of a rack that share a host (default 1)");
+  command
       .add_option("--stand-in-voters", options.stand_in_voters,
                   "Whether a new cluster replaces evicted voters by stand-ins")
       ->capture_default_str();
@@ -113,7 +119,9 @@ void AddFaultCommand(CommandLine& command_line, CLI::App& parent) {
       });
   command.add_option("DIR", arguments->directory, "The cluster's directory")->required();
   command.add_option("ACTION", arguments->action, ListActionNames())->required();
-  command.add_option("TARGET", arguments->target, "node:N, rack:N, monitor:N, monitor:leader, index:N, gateway or all")
+  command
+      .add_option("TARGET", arguments->target,
+                  "node:N, host:N, rack:N, monitor:N, monitor:leader, index:N, gateway or all")
       ->required();
   command.add_option("--direction", arguments->direction,
                      "For isolate and heal: only the traffic that goes in, or out");

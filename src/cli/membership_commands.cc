@@ -3,6 +3,7 @@
 #include <memory>
 #include <thread>
 
+#include "base/log.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
 #include "replication/options.h"
@@ -123,6 +124,14 @@ Status ChangeSetting(const AdminSession& session, const json& request, const std
   return {};
 }
 
+Status ReweightNodes(const AdminSession& session, const std::string& selector, uint32_t weight) {
+  const Result<std::vector<NodeId>> nodes = session.SelectNodes({selector});
+  KASKADE_RETURN_IF_ERROR(nodes.status());
+  return ChangeSetting(session, {{"command", "reweight"}, {"nodes", *nodes}, {"weight", weight}},
+                       fmt::format("{} has weight {}; `kaskade wait-clean` returns when the data has moved",
+                                   EscapeText(selector), weight));
+}
+
 void AddSettingCommands(CommandLine& command_line) {
   auto mode = std::make_shared<std::string>();
   AddAdminCommand(command_line, "maintenance", "While on, no data moves because a node is down or new",
@@ -154,15 +163,22 @@ void AddMembershipCommands(CommandLine& command_line) {
     AddAdminCommand(
         command_line, command.name, command.description,
         [&command, selectors](const AdminSession& session) { return RunNodeCommand(session, command, *selectors); })
-        .add_option("TARGET", *selectors, "node:ID or rack:NAME")
+        .add_option("TARGET", *selectors, "node:ID, host:NAME or rack:NAME")
         ->required();
   }
   auto pair = std::make_shared<std::pair<std::string, std::string>>();
   CLI::App& replace =
       AddAdminCommand(command_line, "replace", "Add new nodes and drain old ones in one step, so that data moves once",
                       [pair](const AdminSession& session) { return ReplaceNodes(session, pair->first, pair->second); });
-  replace.add_option("OLD", pair->first, "node:ID or rack:NAME")->required();
-  replace.add_option("NEW", pair->second, "node:ID or rack:NAME")->required();
+  replace.add_option("OLD", pair->first, "node:ID, host:NAME or rack:NAME")->required();
+  replace.add_option("NEW", pair->second, "node:ID, host:NAME or rack:NAME")->required();
+  auto share = std::make_shared<std::pair<std::string, uint32_t>>();
+  CLI::App& reweight = AddAdminCommand(
+      command_line, "reweight", "Change the share of the data that nodes hold, without a restart",
+      [share](const AdminSession& session) { return ReweightNodes(session, share->first, share->second); });
+  reweight.add_option("TARGET", share->first, "node:ID, host:NAME or rack:NAME")->required();
+  reweight.add_option("WEIGHT", share->second, "In percent of what its disk's size gives a node; 100 is the default")
+      ->required();
   AddSettingCommands(command_line);
 }
 

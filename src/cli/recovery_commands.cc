@@ -276,12 +276,14 @@ void AddRecoveryCommands(CommandLine& command_line) {
   CLI::App& declare_lost = AddAdminCommand(
       command_line, "declare-lost", "Give up destroyed nodes, and restart the groups that wait for them; may lose data",
       [options](const AdminSession& session) { return DeclareLost(session, *options); });
-  AddLossOptions(declare_lost, "node:ID or rack:NAME; none if the nodes are already back with new disks", *options);
+  AddLossOptions(declare_lost, "node:ID, host:NAME or rack:NAME; none if the nodes are already back with new disks",
+                 *options);
   CLI::App& rebuild_map = AddAdminCommand(
       command_line, "rebuild-map",
       "Continue the map although its witnesses form no quorum; loses nothing if etcd is intact",
       [options](const AdminSession& session) { return RebuildMap(session, *options); }, kDefaultRebuildTimeoutSeconds);
-  AddLossOptions(rebuild_map, "node:ID or rack:NAME of destroyed nodes, for which declare-lost then runs", *options);
+  AddLossOptions(rebuild_map, "node:ID, host:NAME or rack:NAME of destroyed nodes, for which declare-lost then runs",
+                 *options);
 }
 
 }  // namespace kaskade

@@ -149,6 +149,20 @@ std::string FormatQuarantine(const json& status) {
       status.at("quarantined_count").get<uint64_t>(), FormatNodeList(nodes));
 }
 
+std::string FormatRisks(const json& status) {
+  constexpr size_t kMaxLineCount = 8;
+  const json risks = status.value("single_points_of_failure", json::array());
+  std::string text;
+  for (size_t index = 0; index < std::min(risks.size(), kMaxLineCount); ++index) {
+    const json& risk = risks[index];
+    text += fmt::format("\n{:<11}the loss of {} {} would stop {} groups", index == 0 ? "risk" : "",
+                        EscapeText(risk.at("kind").get<std::string>()), EscapeText(risk.at("name").get<std::string>()),
+                        risk.at("group_count").get<size_t>());
+  }
+  if (risks.size() > kMaxLineCount) text += fmt::format(", and {} more; see --json", risks.size() - kMaxLineCount);
+  return text;
+}
+
 // The monitor counts a group as unavailable until its new primary reports, and nodes postpone their reports during a
 // failover. It counts a group as clean by reports from before the latest writes. So a reply to `request` for which
 // `needs_confirmation` holds is confirmed with new reports.
@@ -189,7 +203,8 @@ Status ShowStatus(const AdminSession& session) {
                   summary, status->at("maintenance") ? ", in maintenance" : "", health.epoch, FormatMonitors(*status),
                   health.up_node_count, health.node_count, FormatNodeConditions(status->at("nodes")),
                   FormatGroups(*status, health), FormatRecovery(*status, health), used_bytes / kGibibyte,
-                  available_bytes / kGibibyte, FormatClusterVersion(*status), *index_text, FormatQuarantine(*status)));
+                  available_bytes / kGibibyte, FormatClusterVersion(*status), *index_text,
+                  FormatRisks(*status) + FormatQuarantine(*status)));
   return {};
 }
 
@@ -212,17 +227,18 @@ Status ShowNodes(const AdminSession& session) {
   const Result<json> status = session.CallMonitor({{"command", "status"}});
   KASKADE_RETURN_IF_ERROR(status.status());
   std::vector<std::vector<std::string>> rows = {
-      {"ID", "RACK", "ADDRESS", "WEIGHT", "GROUPS", "PRIMARIES", "USED_GIB", "FREE_GIB", "SINCE_S", "STATE"}};
+      {"ID", "RACK", "HOST", "ADDRESS", "WEIGHT", "GROUPS", "PRIMARIES", "USED_GIB", "FREE_GIB", "SINCE_S", "STATE"}};
   for (const json& node : status->at("nodes")) {
     const auto format_size = [&](const char* field) {
       return fmt::format("{:.1f}", node.at(field).get<double>() / kGibibyte);
     };
+    const std::string host = node.value("host", "");
     std::vector<std::string> conditions = ListConditions(node);
     if (node.at("up")) conditions.insert(conditions.begin(), "up");
     rows.push_back({node.at("id").dump(), EscapeText(node.at("rack").get<std::string>()),
-                    EscapeText(node.at("address").get<std::string>()), node.at("weight").dump(),
-                    node.at("target_count").dump(), node.at("primary_count").dump(), format_size("used_bytes"),
-                    format_size("available_bytes"), node.at("state_age_s").dump(),
+                    host.empty() ? "-" : EscapeText(host), EscapeText(node.at("address").get<std::string>()),
+                    node.at("weight").dump(), node.at("target_count").dump(), node.at("primary_count").dump(),
+                    format_size("used_bytes"), format_size("available_bytes"), node.at("state_age_s").dump(),
                     fmt::format("{}", fmt::join(conditions, ","))});
   }
   if (!status->value("is_map_store_ok", true))

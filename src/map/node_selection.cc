@@ -10,14 +10,16 @@ namespace kaskade {
 Result<std::vector<NodeId>> SelectNodes(const ClusterMap& map, const std::vector<std::string>& selectors) {
   std::set<NodeId> selected;
   for (const std::string& selector : selectors) {
-    if (!selector.starts_with("node:") && !selector.starts_with("rack:")) {
-      return MakeError(StatusCode::kInvalidArgument, "\"{}\" is neither node:ID nor rack:NAME", EscapeText(selector));
+    if (!selector.starts_with("node:") && !selector.starts_with("host:") && !selector.starts_with("rack:")) {
+      return MakeError(StatusCode::kInvalidArgument, "\"{}\" is neither node:ID nor rack:NAME nor host:NAME",
+                       EscapeText(selector));
     }
     bool has_match = false;
     for (NodeId node = 0; node < map.nodes.size(); ++node) {
       const NodeRecord& record = map.nodes[node];
       if (record.address.empty()) continue;
-      if (selector != fmt::format("node:{}", node) && selector != "rack:" + record.rack) continue;
+      const bool is_host = record.host && selector == "host:" + *record.host;
+      if (!is_host && selector != fmt::format("node:{}", node) && selector != "rack:" + record.rack) continue;
       selected.insert(node);
       has_match = true;
     }

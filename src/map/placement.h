@@ -1,8 +1,9 @@
 #pragma once
 
-// Chooses the targets of groups (journal/placement.md). The first target of a group is its preferred primary.
+// Chooses the targets of groups (journal/balancing-bytes.md). The first target of a group is its preferred primary.
 
 #include <cstdint>
+#include <limits>
 #include <string>
 #include <vector>
 
@@ -12,26 +13,44 @@ namespace kaskade {
 
 struct PlacementNode {
   std::string rack;          // Empty if the ID is unused.
-  double weight = 0;         // With 0, its replicas move to other nodes where the rack rule allows that.
+  double weight = 0;         // With 0, its replicas move to other nodes where the limits of the domains allow that.
   bool may_receive = false;  // Replicas may move to it.
-  bool is_leaving = false;   // It is no part of the cluster's intended shape, but its replicas count for its rack.
+  bool is_leaving = false;   // It is no part of the cluster's intended shape, but its replicas count for its domains.
+  std::string host;          // Within `rack`. If it is empty, the node is a host of its own.
+  bool is_failing = false;   // Replicas that must leave it do not wait for PlacementLimits::moves_per_host.
+  double move_cost = 0;      // Summed over the running moves to or from it.
 };
 
 struct PlacementGroup {
   TargetSet targets;
   bool may_move = true;         // A replica may move only to even out the load.
   std::vector<NodeId> holders;  // Former targets that still hold a copy. A replica may always move back to them.
+  double size = 1;              // Positive. Replicas are balanced by it.
+  double width = 1;             // Of its hash range, in any unit. Preferred primaries are balanced by it.
+  double move_cost = 1;         // The part of PlacementLimits::moves_per_host that a move of one replica takes.
 };
 
-// Returns the targets of `group_count` new groups: in distinct racks if there are at least 3, and in proportion to the
-// weights as far as that allows. In a large cluster, up to 3 groups have the same targets. Requires: at least 3 `nodes`
-// have a rack and a weight and may receive.
+struct PlacementLimits {
+  size_t max_changes = SIZE_MAX;
+  double moves_per_host = std::numeric_limits<double>::infinity();
+  size_t max_checks = SIZE_MAX;  // Of nodes and groups in each search, which bounds the time of a step.
+  bool may_even_out = true;      // Otherwise only invalid targets are replaced.
+};
+
+struct PlacementStep {
+  std::vector<size_t> changed_groups;  // Indexes, in order.
+  bool has_deferred_move = false;      // It waits for running moves, or for PlacementLimits::may_even_out.
+  bool is_cut_short = false;           // A step with another seed may find an invalid target that this one has not.
+};
+
+// Returns the targets of `group_count` new groups: in distinct racks if there are at least 3, on distinct hosts if that
+// is possible, and in proportion to the weights as far as that allows. In a large cluster, up to 3 groups have the same
+// targets. Requires: at least 3 `nodes` have a rack and a weight and may receive.
 std::vector<TargetSet> PlaceGroups(const std::vector<PlacementNode>& nodes, size_t group_count, uint64_t seed);
 
-// Changes the targets of about `max_changes` of `groups` at most, and returns their IDs in order. It empties the nodes
-// without weight, repairs violations of the rack rule, and evens out replicas and preferred primaries with the fewest
-// moves. Repeated calls converge: an empty result means that nothing more can be improved now.
-std::vector<GroupId> RebalanceGroups(const std::vector<PlacementNode>& nodes, std::vector<PlacementGroup>& groups,
-                                     size_t max_changes, uint64_t seed);
+// Changes the targets of some `groups`. It empties the nodes without weight, separates replicas that share a rack or a
+// host, and evens out sizes and preferred primaries with the fewest moves. Repeated calls converge.
+PlacementStep RebalanceGroups(const std::vector<PlacementNode>& nodes, std::vector<PlacementGroup>& groups,
+                              const PlacementLimits& limits, uint64_t seed);
 
 }  // namespace kaskade

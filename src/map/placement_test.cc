@@ -52,9 +52,9 @@ size_t RebalanceFully(const std::vector<PlacementNode>& nodes, std::vector<Targe
   for (uint64_t step = 0; step < 1000; ++step) {
     std::vector<PlacementGroup> groups;
     for (const TargetSet& group_targets : targets) groups.push_back({group_targets});
-    const std::vector<GroupId> changed = RebalanceGroups(nodes, groups, 500, step);
+    const std::vector<size_t> changed = RebalanceGroups(nodes, groups, {.max_changes = 500}, step).changed_groups;
     if (changed.empty()) return move_count;
-    for (const GroupId group : changed) {
+    for (const size_t group : changed) {
       for (const NodeId node : groups[group].targets) move_count += Contains(targets[group], node) ? 0 : 1;
       targets[group] = groups[group].targets;
     }
@@ -187,6 +187,59 @@ TEST(PlacementTest, RestoresDistinctRacksWhenAThirdRackIsAdded) {
   EXPECT_LE(RebalanceFully(nodes, groups), 108);
   ExpectRackCount(nodes, groups, 3);
   ExpectBalanced(nodes, groups);
+}
+
+// Host H is in rack H modulo `rack_count`.
+std::vector<PlacementNode> MakeHosts(const std::vector<size_t>& disk_counts, size_t rack_count) {
+  std::vector<PlacementNode> nodes;
+  for (size_t host = 0; host < disk_counts.size(); ++host) {
+    nodes.insert(
+        nodes.end(), disk_counts[host],
+        {.rack = std::to_string(host % rack_count), .weight = 1, .may_receive = true, .host = std::to_string(host)});
+  }
+  return nodes;
+}
+
+void ExpectHostCount(const std::vector<PlacementNode>& nodes, const std::vector<TargetSet>& groups, size_t expected) {
+  for (const TargetSet& targets : groups) {
+    ASSERT_EQ(std::set({nodes[targets[0]].host, nodes[targets[1]].host, nodes[targets[2]].host}).size(), expected);
+  }
+}
+
+TEST(PlacementTest, UsesAsManyHostsAsPossible) {
+  const std::vector<std::vector<size_t>> shapes = {{4},       {3, 3},       {5, 1},      {3, 3, 3},
+                                                   {6, 1, 1}, {3, 3, 3, 3}, {8, 1, 2, 1}};
+  for (const std::vector<size_t>& disk_counts : shapes) {
+    for (size_t rack_count = 1; rack_count <= std::min<size_t>(2, disk_counts.size()); ++rack_count) {
+      const std::vector<PlacementNode> nodes = MakeHosts(disk_counts, rack_count);
+      std::vector<TargetSet> groups = PlaceGroups(nodes, 256, 1);
+      ExpectRackCount(nodes, groups, rack_count);
+      ExpectHostCount(nodes, groups, std::min<size_t>(3, disk_counts.size()));
+      EXPECT_EQ(RebalanceFully(nodes, groups), 0);
+    }
+  }
+}
+
+TEST(PlacementTest, SeparatesReplicasOnceTheHostsAreKnown) {
+  const std::vector<PlacementNode> nodes = MakeHosts({3, 3, 3, 3}, 2);
+  std::vector<PlacementNode> unknown_hosts = nodes;
+  for (PlacementNode& node : unknown_hosts) node.host.clear();
+  std::vector<TargetSet> groups = PlaceGroups(unknown_hosts, 256, 1);
+  const size_t invalid_count = std::ranges::count_if(groups, [&](const TargetSet& targets) {
+    return std::set({nodes[targets[0]].host, nodes[targets[1]].host, nodes[targets[2]].host}).size() < 3;
+  });
+  ASSERT_GT(invalid_count, 50);
+  EXPECT_LE(RebalanceFully(nodes, groups), invalid_count * 5 / 4);
+  ExpectHostCount(nodes, groups, 3);
+  ExpectBalanced(nodes, groups);
+}
+
+TEST(PlacementTest, FillsANodeWhoseRackMustHoldEveryGroup) {
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    std::vector<TargetSet> groups = PlaceGroups(MakeNodes(8, 4), 96, seed);
+    RebalanceFully(MakeNodes(9, 4), groups);
+    for (const double count : CountInSlots(9, groups, 0, 2)) ASSERT_NEAR(count, 32, 1) << seed;
+  }
 }
 
 TEST(PlacementTest, KeepsReplicasThatHaveNowhereToGo) {

@@ -5,13 +5,12 @@ import time
 
 from cluster.deployment import Deployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 
 HEALTHY, CRASHING = 6, 7
 JOIN_DELAY_S = 10
 
 
-@mark_known_issue("each restart of a joining node restarts the join delay of all others", is_certain=False)
 def test_new_node_joins_beside_a_crash_loop():
     with Deployment() as deployment:
         deployment.start_new_cluster(group_count=16)

@@ -96,7 +96,7 @@ def test_only_the_clusters_own_processes_are_signalled(cluster, unstarted_cluste
     [
         ("--nodes=2", "nodes is 2"),
         ("--nodes=99999", "nodes is 99999"),
-        ("--racks=2", "racks is 2"),
+        ("--racks=0", "racks is 0"),
         ("--groups=0", "groups is 0"),
         ("--sync-delay-ms=-1", "--sync-delay-ms is -1"),
     ],

@@ -1,7 +1,7 @@
 """A node joins a rack whose share then is one copy of every group."""
 
 from cluster.harness import Cluster
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.markers import requires_rounds
 
 GROUP_COUNT = 96
@@ -9,7 +9,6 @@ PLACEMENT_COUNT = 40  # The first placement is random, and about one in eight sh
 
 
 @requires_rounds
-@mark_known_issue("replicas move only directly from nodes above their share", is_certain=False)
 def test_added_node_gets_its_share():
     share = 3 * GROUP_COUNT / 9
     for _ in range(PLACEMENT_COUNT):

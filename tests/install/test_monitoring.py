@@ -174,6 +174,18 @@ def test_alert_rules_follow_the_exported_metrics(unit_cluster, package_prefix):
     assert re.search(r'waiting_groups\{node="2"\} [1-9]', "".join(fetch_text(unit_cluster, p) for p in METRICS_PORTS))
 
 
+def test_alert_fires_if_one_rack_can_stop_a_group(start_cluster):
+    cluster = start_cluster(nodes=4, racks=2)
+    with contextlib.ExitStack() as stack:
+        for index, port in enumerate(MONITOR_PORTS):
+            kill_process(cluster.get_pid(f"monitor-{index}"))
+            options = (f"--index={index}", f"--metrics-address={cluster.get_host()}:{port}")
+            backup_option = f"--map-backup-file={cluster.directory}/monitor-{index}/map-backup"
+            stack.callback(stack.enter_context(cluster.start_command("monitor", *options, backup_option)).kill)
+        rules_path = REPOSITORY / "packaging/alerts.yml"
+        wait_until(lambda: "KaskadeSinglePointOfFailure" in evaluate_rules(cluster, rules_path, MONITOR_PORTS), "alert")
+
+
 def test_disk_alert_counts_the_data_of_other_programs(start_cluster, tmp_path):
     with mount_tmpfs(tmp_path / "disk", 256) as disk:
         cluster = start_cluster(nodes=3)

@@ -6,12 +6,10 @@ from cluster.bulk_client import make_keys
 from cluster.full_stores import wait_for_promise
 from cluster.harness import wait_until
 from cluster.index_servers import put_keys
-from cluster.known_issues import mark_known_issue
 from promises.faults import apply_faults
 
 
 @pytest.mark.long
-@mark_known_issue("a live voter leaves no vacancy for a stand-in, even if it is full")
 def test_full_stand_in_is_replaced(start_cluster):
     cluster = start_cluster(nodes=5, racks=5, groups=1, capacity_bytes=2**30, eviction_delay_ms=300)
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "map/rack_rule.h"
+#include "map/domain_rule.h"
 #include "monitor/admin/admin_changes.h"
 #include "monitor/placement/voter_changes.h"
 #include "wire/copy_progress.h"
@@ -44,7 +44,7 @@ void MapEditor::ReplaceTarget(GroupId group) {
     const NodeId node = random.DrawIndex(cluster_.nodes.size());
     TargetSet& targets = builder.EditRow(group).targets;
     if (!Contains(targets, node) && builder.GetNode(node).in) random.DrawElement(targets) = node;
-    if (GetRackLimit(builder, builder.GetRow(group)) > 1) cluster_.misplaced_groups.insert(group);
+    if (GetDomainLimits(builder, builder.GetRow(group)).rack > 1) cluster_.misplaced_groups.insert(group);
     KeepFormerLearners(builder);
   });
 }

@@ -12,7 +12,8 @@
 namespace kaskade {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterLayout, host, node_count, rack_count, capacity_bytes,
-                                                index_server_count, index_memory_mb, has_gateway, disposable)
+                                                disk_ratios, nodes_per_host, index_server_count, index_memory_mb,
+                                                has_gateway, disposable)
 
 namespace {
 
@@ -123,10 +124,10 @@ std::vector<std::string> ClusterLayout::BuildArguments(Component component) cons
     add_option("--id", std::to_string(component.index));
     add_option("--address", GetAddress(component));
     add_option("--rack", std::to_string(GetRack(component)));
-    add_option("--host", std::to_string(component.index));
+    add_option("--host", std::to_string(GetHost(component)));
     add_option("--data", GetDataDirectory(component));
     add_option("--proof-file", GetProofFile(component));
-    if (capacity_bytes != 0) add_option("--capacity-bytes", std::to_string(capacity_bytes));
+    if (capacity_bytes != 0) add_option("--capacity-bytes", std::to_string(GetCapacityBytes(component)));
   }
   add_option("--fault-file", GetFaultFile(component));
   return arguments;

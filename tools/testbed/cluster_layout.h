@@ -44,6 +44,14 @@ struct ClusterLayout {
   // In the order in which they start.
   std::vector<Component> ListComponents() const;
   uint32_t GetRack(Component node) const { return node.index % rack_count; }
+  // Consecutive nodes of a rack share a host, and host H is in rack H modulo `rack_count`.
+  uint32_t GetHost(Component node) const {
+    return node.index / rack_count / nodes_per_host * rack_count + GetRack(node);
+  }
+  // Returns 0 for the size of the file system.
+  uint64_t GetCapacityBytes(Component node) const {
+    return capacity_bytes * (disk_ratios.empty() ? 1 : disk_ratios[node.index / rack_count % disk_ratios.size()]);
+  }
   std::string GetAddress(Component component) const;
   std::string GetEtcdPeerUrl(uint32_t index) const;
   std::vector<std::string> BuildArguments(Component component) const;
@@ -54,7 +62,9 @@ struct ClusterLayout {
   std::string host;
   uint32_t node_count = 0;
   uint32_t rack_count = 0;
-  uint64_t capacity_bytes = 0;  // Of each node; 0 is the size of the file system.
+  uint64_t capacity_bytes = 0;        // Of each node; 0 is the size of the file system.
+  std::vector<uint32_t> disk_ratios;  // The nodes of each rack multiply `capacity_bytes` by these in turn.
+  uint32_t nodes_per_host = 1;
   uint32_t index_server_count = 0;
   uint32_t index_memory_mb = 0;  // 0 is the default of `kaskade index`.
   bool has_gateway = false;

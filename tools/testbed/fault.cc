@@ -15,8 +15,8 @@ constexpr auto kActionNames = std::to_array<std::string_view>(
     {"kill",         "stop",       "restart",  "pause",      "resume",    "power-loss", "isolate",      "heal",
      "wipe",         "snapshot",   "rollback", "slow-disk",  "corrupt",   "fill-disk",  "ignore-peers", "accuse-peers",
      "slow-network", "limit-link", "none",     "block-disk", "age-store", "steal-cpu"});
-constexpr auto kTargetNames =
-    std::to_array<std::string_view>({"node:", "rack:", "monitor:", "monitor:leader", "all", "gateway", "index:"});
+constexpr auto kTargetNames = std::to_array<std::string_view>(
+    {"node:", "rack:", "monitor:", "monitor:leader", "all", "gateway", "index:", "host:"});
 
 Result<FaultTarget> ParseTarget(std::string_view text) {
   for (size_t kind = 0; kind < kTargetNames.size(); ++kind) {
@@ -28,9 +28,9 @@ Result<FaultTarget> ParseTarget(std::string_view text) {
       if (const auto index = ParseUnsigned<uint32_t>(text.substr(name.size()))) return FaultTarget{target.kind, *index};
     }
   }
-  return MakeError(StatusCode::kInvalidArgument,
-                   "unknown target {:?}; expected node:N, rack:N, monitor:N, monitor:leader, index:N, gateway or all",
-                   text);
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "unknown target {:?}; expected node:N, host:N, rack:N, monitor:N, monitor:leader, index:N, gateway or all", text);
 }
 
 Status CheckRange(std::string_view name, double value, double max_value) {

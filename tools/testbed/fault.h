@@ -34,10 +34,10 @@ enum class FaultAction : uint8_t {
 };
 
 struct FaultTarget {
-  enum class Kind : uint8_t { kNode, kRack, kMonitor, kMonitorLeader, kAll, kGateway, kIndex };
+  enum class Kind : uint8_t { kNode, kRack, kMonitor, kMonitorLeader, kAll, kGateway, kIndex, kHost };
 
   Kind kind = Kind::kAll;
-  uint32_t index = 0;  // For kNode, kRack, kMonitor and kIndex.
+  uint32_t index = 0;  // For kNode, kRack, kMonitor, kIndex and kHost.
 
   bool operator==(const FaultTarget&) const = default;
 };

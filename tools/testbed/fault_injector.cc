@@ -204,7 +204,8 @@ Status ApplyAction(const ClusterLayout& layout, const Fault& fault, std::span<co
 }  // namespace
 
 Status ValidateTarget(const FaultTarget& target, uint32_t node_count, uint32_t rack_count) {
-  const uint32_t count = target.kind == FaultTarget::Kind::kNode   ? node_count
+  const bool is_node_or_host = target.kind == FaultTarget::Kind::kNode || target.kind == FaultTarget::Kind::kHost;
+  const uint32_t count = is_node_or_host                           ? node_count
                          : target.kind == FaultTarget::Kind::kRack ? rack_count
                                                                    : kLocalMonitorCount;
   if (target.index < count || target.kind == FaultTarget::Kind::kIndex) return {};
@@ -231,9 +232,11 @@ Result<std::vector<Component>> ResolveTarget(const ClusterLayout& layout, const 
   }
   std::vector<Component> components = layout.ListComponents();
   std::erase_if(components, [&](Component component) {
-    if (component.kind != kNode) return target.kind == Kind::kRack || IsNodeAction(fault.action);
-    return target.kind == Kind::kRack && layout.GetRack(component) != target.index;
+    if (component.kind != kNode) return target.kind != Kind::kAll || IsNodeAction(fault.action);
+    return (target.kind == Kind::kRack && layout.GetRack(component) != target.index) ||
+           (target.kind == Kind::kHost && layout.GetHost(component) != target.index);
   });
+  if (components.empty()) return MakeError(StatusCode::kInvalidArgument, "the cluster has no {}", FormatTarget(target));
   return components;
 }
 

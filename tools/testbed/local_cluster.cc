@@ -77,7 +77,7 @@ Status PlanCluster(const fs::path& directory, const ClusterOptions& options, Clu
     config.etcd.endpoints.push_back("http://" + layout.GetAddress({kEtcd, index}));
   }
   KASKADE_RETURN_IF_ERROR(CheckRange("nodes", layout.node_count, kReplicaCount, kMaxLocalNodeCount));
-  KASKADE_RETURN_IF_ERROR(CheckRange("racks", layout.rack_count, kReplicaCount, layout.node_count));
+  KASKADE_RETURN_IF_ERROR(CheckRange("racks", layout.rack_count, 1, layout.node_count));
   return CheckRange("groups", config.group_count, 1, kMaxGroupCount);
 }
 
@@ -157,6 +157,19 @@ Status SetIndexServers(uint32_t count, ClusterLayout& layout, Config& config) {
   return {};
 }
 
+Status SetDisksAndHosts(const ClusterOptions& options, ClusterLayout& layout) {
+  constexpr uint32_t kMaxDiskRatio = 1000;
+  layout.capacity_bytes = options.capacity_bytes.value_or(layout.capacity_bytes);
+  if (!options.disk_ratios.empty()) layout.disk_ratios = options.disk_ratios;
+  for (const uint32_t ratio : options.disk_ratios) {
+    KASKADE_RETURN_IF_ERROR(CheckRange("a disk ratio", ratio, 1, kMaxDiskRatio));
+    if (layout.capacity_bytes == 0)
+      return MakeError(StatusCode::kInvalidArgument, "disk ratios need a capacity in bytes");
+  }
+  layout.nodes_per_host = options.nodes_per_host.value_or(layout.nodes_per_host);
+  return CheckRange("nodes per host", layout.nodes_per_host, 1, kMaxLocalNodeCount);
+}
+
 // Creates or updates the cluster's files in `directory`.
 Status PrepareCluster(const fs::path& directory, const ClusterOptions& options, ClusterLayout& layout, Config& config) {
   const Result<ClusterLayout> existing = ClusterLayout::Load(directory);
@@ -169,7 +182,7 @@ Status PrepareCluster(const fs::path& directory, const ClusterOptions& options, 
     KASKADE_RETURN_IF_ERROR(PlanCluster(directory, options, layout, config));
     KASKADE_RETURN_IF_ERROR(existing.ok() ? RemoveCluster(*existing) : CheckFilesAreAbsent(layout, config));
   }
-  layout.capacity_bytes = options.capacity_bytes.value_or(layout.capacity_bytes);
+  KASKADE_RETURN_IF_ERROR(SetDisksAndHosts(options, layout));
   const uint32_t needed_count = GetNeededIndexServerCount(layout.node_count, config.group_count);
   const bool needs_more = !reopen || needed_count > GetNeededIndexServerCount(existing->node_count, config.group_count);
   const uint32_t index_server_count = options.index_server_count.value_or(

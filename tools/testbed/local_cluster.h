@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "testbed/cluster_layout.h"
 #include "testbed/fault.h"
@@ -21,6 +22,8 @@ struct ClusterOptions {
   std::optional<uint32_t> sync_delay_us;
   std::optional<uint32_t> network_delay_us;
   std::optional<uint64_t> capacity_bytes;
+  std::vector<uint32_t> disk_ratios;  // See ClusterLayout.
+  std::optional<uint32_t> nodes_per_host;
   std::optional<uint32_t> index_server_count;  // By default it rises with the nodes, by the sizing rule.
   uint32_t min_index_server_count = 0;         // Raises that default.
   std::optional<uint32_t> index_memory_mb;

@@ -7,6 +7,8 @@
 #include <set>
 
 #include "base/status.h"
+#include "map/domain_risks.h"
+#include "map/map_limits.h"
 #include "map/quorum.h"
 #include "monitor/id_list.h"
 #include "monitor/upgrade_policy.h"
@@ -62,9 +64,15 @@ json DescribeNodes(const ClusterView& view) {
   const ClusterMap& map = view.GetMap();
   std::vector<size_t> target_counts(map.nodes.size());
   std::vector<size_t> primary_counts(map.nodes.size());
-  for (const GroupRow& row : map.groups) {
+  std::vector<double> target_bytes(map.nodes.size());
+  for (const GroupId group : map.groups.GetIds()) {
+    const GroupRow& row = map.groups[group];
+    const double bytes = view.reports.GetUsage().EstimateBytes(group).value_or(0);
     ++primary_counts[row.primary.node];
-    for (const NodeId target : row.targets) ++target_counts[target];
+    for (const NodeId target : row.targets) {
+      ++target_counts[target];
+      target_bytes[target] += bytes;
+    }
   }
   json nodes = json::array();
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
@@ -76,6 +84,7 @@ json DescribeNodes(const ClusterView& view) {
     nodes.push_back({{"id", node},
                      {"address", record.address},
                      {"rack", record.rack},
+                     {"host", record.GetHost()},
                      {"weight", record.weight},
                      {"generation", record.generation},
                      {"incarnation", record.incarnation.value()},
@@ -95,6 +104,8 @@ json DescribeNodes(const ClusterView& view) {
                      {"load_percent", ledger.load_percent},
                      {"state_age_s", ToMicroseconds(view.clock.now - observation.changed_time) / 1000000},
                      {"target_count", target_counts[node]},
+                     {"target_bytes", static_cast<uint64_t>(std::min(target_bytes[node], double{kMaxCounter}))},
+                     {"capacity_bytes", ledger.disk ? ledger.disk->capacity_bytes : 0},
                      {"primary_count", primary_counts[node]},
                      {"quarantined_count", observation.quarantined_count},
                      {"used_bytes", observation.status.used_bytes},
@@ -314,6 +325,10 @@ json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epo
   json& incomplete = result["first_incomplete_groups"] = json::array();
   for (const GroupId group : map.groups.GetIds()) {
     if (incomplete.size() < kMaxListedIds && view.reports.MayLackObjects(group)) incomplete.push_back(group);
+  }
+  json& risks = result["single_points_of_failure"] = json::array();
+  for (const DomainRisk& risk : ListDomainRisks(map)) {
+    risks.push_back({{"kind", risk.kind}, {"name", risk.name}, {"group_count", risk.group_count}});
   }
   result["nodes"] = DescribeNodes(view);
   return result;

@@ -8,6 +8,7 @@
 #include "monitor/admin/admin_changes.h"
 #include "monitor/admin/admin_log.h"
 #include "monitor/admin/group_release.h"
+#include "monitor/placement/disk_policy.h"
 #include "monitor/placement/group_split.h"
 #include "monitor/upgrade_policy.h"
 #include "wire/admin_json.h"
@@ -230,6 +231,10 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
       KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(view_, nodes));
       return RemoveNodes(builder, nodes);
     };
+  }
+  if (command == "reweight") {
+    return [nodes = GetNodeList(request, "nodes"), weight = request.at("weight").get<uint64_t>()](
+               EpochBuilder& builder) { return ReweightNodes(builder, nodes, weight); };
   }
   if (command == "maintenance") {
     return [enabled = request.at("enabled").get<bool>()](EpochBuilder& builder) {

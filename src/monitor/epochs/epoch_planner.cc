@@ -8,6 +8,7 @@
 #include "monitor/placement/disk_policy.h"
 #include "monitor/placement/primary_policy.h"
 #include "monitor/placement/stand_in_policy.h"
+#include "monitor/placement/substitutes.h"
 #include "monitor/placement/target_policy.h"
 
 namespace kaskade {
@@ -188,21 +189,27 @@ void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
   KeepFormerLearners(builder);
 }
 
-void EpochPlanner::PlanTargetChanges(EpochBuilder& builder) {
+bool EpochPlanner::PlanTargetChanges(EpochBuilder& builder) {
+  // Sizes change all the time, and a step takes about 0.2 us for each group.
+  const Duration resize_interval = 25us * builder.GetGroupCount();
+  const uint64_t usage_version = reports_.GetUsage().GetVersion();
   const bool is_unchanged = !builder.HasChanges();
-  if (builder.GetGroupCount() == 0 || (is_unchanged && balanced_epoch_ == state_.map.epoch)) return;
-  if (!RebalanceTargets(builder, reports_, options_) && is_unchanged) balanced_epoch_ = state_.map.epoch;
+  if (is_unchanged && idle_step_ && idle_step_->epoch == state_.map.epoch &&
+      (idle_step_->usage_version == usage_version || clock_.now < idle_step_->time + resize_interval)) {
+    return !idle_step_->has_deferred_move;
+  }
+  const PlacementStep step = RebalanceTargets(builder, reports_, options_);
+  const bool is_idle = step.changed_groups.empty() && !step.is_cut_short;
+  if (is_idle && is_unchanged) idle_step_ = {state_.map.epoch, usage_version, clock_.now, step.has_deferred_move};
+  return is_idle && !step.has_deferred_move;
 }
 
 bool EpochPlanner::IsBalanced() {
   for (NodeId node = 0; node < state_.ledgers.size(); ++node) {
     if (state_.ledgers[node].is_joining && state_.map.nodes[node].up && !state_.map.settings.maintenance) return false;
   }
-  if (balanced_epoch_ != state_.map.epoch) {
-    EpochBuilder trial(state_);
-    PlanTargetChanges(trial);
-  }
-  return balanced_epoch_ == state_.map.epoch;
+  EpochBuilder trial(state_);
+  return !state_.map.groups.empty() && PlanTargetChanges(trial);
 }
 
 }  // namespace kaskade

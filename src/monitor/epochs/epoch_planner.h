@@ -47,10 +47,19 @@ class EpochPlanner {
   void FinishEpoch(EpochBuilder& builder);
 
  private:
+  // The latest step of the balancer that changed nothing.
+  struct IdleStep {
+    Epoch epoch = 0;
+    uint64_t usage_version = 0;
+    TimePoint time;
+    bool has_deferred_move = false;
+  };
+
   bool IsColdStart() const;
   bool HaveAllNodesAsked() const;
   void PlanBackgroundChanges(EpochBuilder& builder);
-  void PlanTargetChanges(EpochBuilder& builder);
+  // Returns whether the targets are balanced, so that it has changed none.
+  bool PlanTargetChanges(EpochBuilder& builder);
 
   const MonitorOptions& options_;
   const Clock& clock_;
@@ -69,9 +78,9 @@ class EpochPlanner {
   bool is_cold_start_ = false;
   bool is_collecting_boots_ = false;
   bool is_warm_ = false;
-  bool has_urgent_status_ = false;       // A node may have asked to be marked down, slow or full.
-  std::set<NodeId> returning_nodes_;     // They are marked down, but have sent a status since.
-  std::optional<Epoch> balanced_epoch_;  // The latest in which the balancer found nothing to do.
+  bool has_urgent_status_ = false;    // A node may have asked to be marked down, slow or full.
+  std::set<NodeId> returning_nodes_;  // They are marked down, but have sent a status since.
+  std::optional<IdleStep> idle_step_;
   TimePoint start_time_;
   TimePoint next_evaluation_time_;
   TimePoint next_boot_epoch_time_;

@@ -29,12 +29,14 @@ void RecordDisks(EpochBuilder& builder, const ReportTable& reports) {
   }
 }
 
-Status ReweightNodes(EpochBuilder& builder, const std::vector<NodeId>& nodes, uint32_t weight) {
+Status ReweightNodes(EpochBuilder& builder, const std::vector<NodeId>& nodes, uint64_t weight) {
   if (!builder.GetBase().map.HasVersion(ClusterVersion::kUpgradedClients)) {
     return MakeError(StatusCode::kConditionFailed, "weights can be changed after `kaskade finish-upgrade`");
   }
-  if (weight == 0) {
-    return MakeError(StatusCode::kInvalidArgument, "the weight must be positive; `kaskade drain` empties a node");
+  constexpr uint32_t kMaxWeight = 1'000'000;
+  if (weight == 0 || weight > kMaxWeight) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the weight is {}; expected 1 to {} (`kaskade drain` empties a node)", weight, kMaxWeight);
   }
   for (const NodeId node : nodes) {
     NodeRecord& record = builder.EditNode(node);
@@ -44,7 +46,7 @@ Status ReweightNodes(EpochBuilder& builder, const std::vector<NodeId>& nodes, ui
     NodeLedger& ledger = builder.EditLedger(node);
     if (!ledger.disk) ledger.disk = DiskProfile{.boot_weight = record.weight};
     ledger.load_percent = 100;
-    record.weight = weight;
+    record.weight = static_cast<uint32_t>(weight);
   }
   return {};
 }

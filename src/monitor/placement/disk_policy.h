@@ -12,6 +12,6 @@ namespace kaskade {
 void RecordDisks(EpochBuilder& builder, const ReportTable& reports);
 
 // Sets the weight of `nodes`, until their `--weight` changes or their store is given up.
-Status ReweightNodes(EpochBuilder& builder, const std::vector<NodeId>& nodes, uint32_t weight);
+Status ReweightNodes(EpochBuilder& builder, const std::vector<NodeId>& nodes, uint64_t weight);
 
 }  // namespace kaskade

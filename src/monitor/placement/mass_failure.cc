@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "map/domain_rule.h"
+
 namespace kaskade {
 namespace {
 
@@ -22,7 +24,10 @@ bool AreTooManyNodesFull(const MonitorOptions& options, const std::vector<NodeRe
   return IsMassFailure(options, nodes, [](const NodeRecord& node) { return node.full; });
 }
 
-bool AreTooManyNodesDownBesideOneRack(const MonitorOptions& options, const std::vector<NodeRecord>& nodes) {
+bool AreTooManyNodesDownBesideOneDomain(const MonitorOptions& options, const std::vector<NodeRecord>& nodes) {
+  const auto down = std::ranges::find_if(nodes, [](const NodeRecord& node) { return node.in && !node.up; });
+  const auto is_down_with_host = [&](const NodeRecord& node) { return !node.in || node.up != SharesHost(node, *down); };
+  if (down == nodes.end() || std::ranges::all_of(nodes, is_down_with_host)) return false;
   const std::set<std::string_view> racks = FindFailedRacks(nodes);
   return IsMassFailure(options, nodes, [&](const NodeRecord& node) {
     return !node.up && !(racks.size() == 1 && racks.contains(node.rack));

@@ -128,9 +128,11 @@ void NodePolicy::AdmitJoiningNodes(EpochBuilder& builder) const {
   std::vector<NodeId> joining_nodes;
   for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
     if (!builder.GetLedger(node).is_joining || !builder.GetNode(node).up) continue;
-    if (!builder.GetBase().map.GetNode(node).up) return;
-    if (clock_.now < reports_.GetObservation(node).changed_time + options_.join_delay) return;
-    joining_nodes.push_back(node);
+    const bool is_recent = builder.GetNode(node) != builder.GetBase().map.GetNode(node) ||
+                           clock_.now < reports_.GetObservation(node).changed_time + options_.join_delay;
+    // Only its first boot makes the others wait, since it may restart for ever.
+    if (is_recent && builder.GetLedger(node).flap_count == 0) return;
+    if (!is_recent) joining_nodes.push_back(node);
   }
   for (const NodeId node : joining_nodes) {
     builder.EditLedger(node).is_joining = false;

@@ -6,9 +6,8 @@
 
 #include "base/instrumentation.h"
 #include "map/ballot.h"
-#include "map/rack_rule.h"
 #include "monitor/placement/mass_failure.h"
-#include "monitor/placement/target_policy.h"
+#include "monitor/placement/substitutes.h"
 
 namespace kaskade {
 namespace {
@@ -21,18 +20,20 @@ bool IsStandInUseful(const EpochBuilder& builder, const GroupRow& row, bool has_
   return is_voter || (has_evicted_target && record.up);
 }
 
-bool SharesRackWithOtherTarget(const EpochBuilder& builder, const GroupRow& row, NodeId node, NodeId replaced) {
-  return std::ranges::any_of(row.targets,
-                             [&](NodeId target) { return target != replaced && SharesRack(builder, target, node); });
+// Whether the stand-in of `group` cannot vote beside the targets other than `evicted`, while another node could.
+bool IsStandInMisplaced(const EpochBuilder& builder, GroupId group, NodeId evicted,
+                        const std::set<std::string_view>& receiving_racks) {
+  const GroupRow& row = builder.GetRow(group);
+  return !builder.IsVoter(row, row.stand_in) && !FitsAsSubstitute(builder, row, evicted, row.stand_in) &&
+         FindFittingSubstitute(builder, group, evicted, receiving_racks) != kNoNode;
 }
 
-// Whether the stand-in of `row` cannot vote beside the targets other than `evicted`, while a node of another rack
-// could.
-bool IsStandInMisplaced(const EpochBuilder& builder, const GroupRow& row, NodeId evicted,
-                        const std::set<std::string_view>& receiving_racks) {
-  return !builder.IsVoter(row, row.stand_in) && GetRackLimit(builder, row) == 1 &&
-         SharesRackWithOtherTarget(builder, row, row.stand_in, evicted) &&
-         HasRackForSubstitute(builder, row, evicted, receiving_racks);
+// A voter that is no target and whose disk is full, such as a former stand-in, takes no writes and only fills a slot.
+bool HasVacancy(const EpochBuilder& builder, const GroupRow& row) {
+  const size_t useful_count = std::ranges::count_if(row.voters, [&](Member voter) {
+    return builder.IsLive(voter) && (!builder.GetNode(voter.node).full || Contains(row.targets, voter.node));
+  });
+  return useful_count < kReplicaCount;
 }
 
 }  // namespace
@@ -48,22 +49,22 @@ void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool m
         std::ranges::find_if(row.targets, [&](NodeId target) { return builder.GetNode(target).evicted; });
     const bool has_evicted_target = evicted != row.targets.end();
     if (row.stand_in == kNoNode) {
-      if (has_evicted_target && builder.CountLiveVoters(row) < kReplicaCount) vacancies.emplace_back(group, *evicted);
+      if (has_evicted_target && HasVacancy(builder, row)) vacancies.emplace_back(group, *evicted);
     } else if (IsStandInUseful(builder, row, has_evicted_target) &&
-               !(has_evicted_target && IsStandInMisplaced(builder, row, *evicted, receiving_racks))) {
+               !(has_evicted_target && IsStandInMisplaced(builder, group, *evicted, receiving_racks))) {
       ++stand_in_counts[row.stand_in];
     } else {
       builder.EditRow(group).stand_in = kNoNode;
     }
   }
   if (vacancies.empty() || !options.stand_in_voters || !may_move_data) return;
-  if (AreTooManyNodesDownBesideOneRack(options, nodes)) return;
+  if (AreTooManyNodesDownBesideOneDomain(options, nodes)) return;
 
   size_t assigned_count = 0;
   for (const auto& [group, evicted] : vacancies) {
     const NodeId node = ChooseSubstitute(builder, group, evicted, stand_in_counts);
     if (node == kNoNode) continue;
-    if (SharesRackWithOtherTarget(builder, builder.GetRow(group), node, evicted)) {
+    if (!FitsAsSubstitute(builder, builder.GetRow(group), evicted, node)) {
       KASKADE_COVER("monitor: stand-in assigned in the rack of a voter");
     }
     KASKADE_COVER("monitor: stand-in assigned");

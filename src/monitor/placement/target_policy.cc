@@ -1,16 +1,37 @@
 #include "monitor/placement/target_policy.h"
 
 #include <algorithm>
-#include <tuple>
+#include <cmath>
+#include <numeric>
 
-#include "base/instrumentation.h"
-#include "map/rack_rule.h"
+#include "map/domain_rule.h"
 #include "monitor/placement/mass_failure.h"
+#include "monitor/placement/substitutes.h"
 
 namespace kaskade {
 namespace {
 
-bool CanTakeGroups(const NodeRecord& record) { return record.up && record.in && !record.full; }
+// An emptier cluster is planned as if it were this full, with the rest spread evenly over the hashes. Its few objects
+// say little about the data to come, and their churn would move groups for ever.
+constexpr double kMinPlannedFill = 0.05;
+// Sizes are evened out only while this part of the hashes is counted, so that no move rests on guesses.
+constexpr double kMinCountedWidth = 0.95;
+// A smaller group takes a smaller part of MonitorOptions::moves_per_host, since its move is mostly waiting for epochs.
+constexpr double kFullCostBytes = 64 << 20;
+constexpr double kMinMoveCost = 1.0 / 8;
+
+// A node whose disk is not known has the mean size of the others. All sizes are 1 if none is known.
+std::vector<double> ListCapacities(const EpochBuilder& builder) {
+  std::vector<double> capacities;
+  for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
+    const Extension<DiskProfile>& disk = builder.GetLedger(node).disk;
+    capacities.push_back(disk ? static_cast<double>(disk->capacity_bytes) : 0);
+  }
+  const auto known_count = static_cast<double>(std::ssize(capacities) - std::ranges::count(capacities, 0));
+  std::ranges::replace(capacities, 0,
+                       known_count == 0 ? 1 : std::reduce(capacities.begin(), capacities.end()) / known_count);
+  return capacities;
+}
 
 // Whether the nodes that may take the groups of `source` have space for all of them. With 3 racks, only those of its
 // own rack may.
@@ -30,7 +51,7 @@ bool HasSpaceForGroups(const EpochBuilder& builder, const ReportTable& reports, 
 }
 
 std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const ReportTable& reports,
-                                         const MonitorOptions& options) {
+                                         const MonitorOptions& options, const std::vector<double>& capacities) {
   const std::vector<NodeRecord>& records = builder.GetNodes();
   // When many disks are full, moving their groups would only fill the others.
   const bool empties_full_nodes = !AreTooManyNodesFull(options, records);
@@ -40,11 +61,13 @@ std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const Repo
     const NodeRecord& record = records[node];
     const NodeLedger& ledger = builder.GetLedger(node);
     nodes[node].rack = record.rack;
+    nodes[node].host = record.GetHost();
+    nodes[node].is_failing = !record.up || record.full || record.slow;
     // After `declare-lost` of all other racks, the groups need their copies in the last one.
     nodes[node].is_leaving = !record.in && (!ledger.out_while_down || (has_one_rack && ledger.store_id == 0));
     // Otherwise a full node keeps its reduced share, and only its excess moves.
     if (!record.in || (record.full && empties_full_nodes && HasSpaceForGroups(builder, reports, node))) continue;
-    nodes[node].weight = static_cast<double>(record.weight) * ledger.load_percent;
+    nodes[node].weight = capacities[node] * record.weight * ledger.load_percent;
     nodes[node].may_receive = record.up && !record.full && !record.slow;
   }
   return nodes;
@@ -62,33 +85,62 @@ std::vector<NodeId> ListFormerHolders(const EpochBuilder& builder, const GroupRo
   return holders;
 }
 
-// Whether the primary of `row` is its only live voter, and has no learner that it could promote. A stand-in counts only
-// in the rack of the other voter, where it has followed the log for this case.
-bool HasLoneVoter(const EpochBuilder& builder, const GroupRow& row) {
-  if (row.voters.size() != 2 || builder.CountLiveVoters(row) != 1) return false;
-  const auto is_learner = [&](NodeId node) {
-    return node != row.primary.node && builder.GetNode(node).up && FitsRackLimit(builder, row, {row.primary}, node);
-  };
-  const auto is_in_rack_of_stand_in = [&](Member voter) { return SharesRack(builder, voter.node, row.stand_in); };
-  return std::ranges::none_of(row.targets, is_learner) &&
-         !(is_learner(row.stand_in) && std::ranges::any_of(row.voters, is_in_rack_of_stand_in));
+// Charges the move that `group` is making, if it can progress, to the new targets and the voters that they replace.
+void AddRunningMove(const EpochBuilder& builder, const ReportTable& reports, GroupId group, double move_cost,
+                    std::vector<PlacementNode>& nodes) {
+  const GroupRow& row = builder.GetRow(group);
+  bool is_moving = false;
+  for (const NodeId target : row.targets) {
+    if (builder.IsVoter(row, target) || !CanTakeGroups(builder.GetNode(target))) continue;
+    if (reports.GetGroupState(group) == GroupState::kPeering && !reports.IsReportPending(group)) return;
+    nodes[target].move_cost += move_cost;
+    is_moving = true;
+  }
+  for (const Member voter : row.voters) {
+    if (is_moving && !Contains(row.targets, voter.node)) nodes[voter.node].move_cost += move_cost;
+  }
 }
 
-// Returns how many of the primary and the targets of `row`, apart from `replaced`, are in `rack`.
-ptrdiff_t CountRackConflicts(const EpochBuilder& builder, const GroupRow& row, NodeId replaced, std::string_view rack) {
-  const auto is_conflict = [&](NodeId node) { return node != replaced && builder.GetNode(node).rack == rack; };
-  const ptrdiff_t count = std::ranges::count_if(row.targets, is_conflict);
-  return count == 0 && is_conflict(row.primary.node) ? 1 : count;
+// Sets the widths, sizes and move costs of `groups`. Returns the part of the hashes whose groups are counted.
+double EstimateSizes(const EpochBuilder& builder, const UsageTable& usage, double capacity_bytes,
+                     std::vector<PlacementGroup>& groups) {
+  const GroupTree tree = builder.GetBase().map.groups.GetTree();
+  double counted_bytes = 0;
+  double counted_width = 0;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const GroupId id = builder.GetGroupIds()[index];
+    PlacementGroup& group = groups[index];
+    group.width = 1 / static_cast<double>(tree.GetWidth(tree.GetDepth(id)));
+    group.size = usage.EstimateBytes(id).value_or(-1);
+    if (group.size < 0) continue;
+    counted_bytes += group.size;
+    counted_width += group.width;
+  }
+  const double total_bytes = counted_width == 0 ? 0 : counted_bytes / counted_width;
+  // The second term keeps the size of an empty group positive.
+  const double added_bytes =
+      std::max(kMinPlannedFill * capacity_bytes / kReplicaCount - total_bytes, total_bytes / 1000);
+  for (PlacementGroup& group : groups) {
+    const double bytes = group.size < 0 ? total_bytes * group.width : group.size;
+    group.move_cost = counted_width == 0 ? kMinMoveCost : std::clamp(bytes / kFullCostBytes, kMinMoveCost, 1.0);
+    group.size = bytes + added_bytes * group.width;
+  }
+  return counted_width;
 }
 
 }  // namespace
 
 void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options) {
   if (builder.GetGroupCount() > 0) return;
-  std::vector<PlacementNode> nodes;
-  for (const NodeRecord& record : builder.GetNodes()) {
-    const bool is_usable = record.in && record.weight != 0;  // `add` may name a node that was declared lost.
-    nodes.push_back(is_usable ? PlacementNode{record.rack, static_cast<double>(record.weight), true} : PlacementNode{});
+  const std::vector<double> capacities = ListCapacities(builder);
+  std::vector<PlacementNode> nodes(capacities.size());
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    const NodeRecord& record = builder.GetNode(node);
+    if (!record.in || record.weight == 0) continue;  // `add` may name a node that was declared lost.
+    nodes[node] = {.rack = record.rack,
+                   .weight = capacities[node] * record.weight,
+                   .may_receive = true,
+                   .host = std::string(record.GetHost())};
   }
   const size_t node_count = std::ranges::count_if(nodes, &PlacementNode::may_receive);
   if (node_count < std::max<size_t>(options.initial_node_count, kReplicaCount)) return;
@@ -102,74 +154,35 @@ void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options) {
   }
 }
 
-bool RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
-  std::vector<PlacementGroup> groups;
-  groups.reserve(builder.GetGroupCount());
-  for (const GroupId group : builder.GetGroupIds()) {
-    const GroupRow& row = builder.GetRow(group);
-    groups.push_back({row.targets, builder.AreTargetsLiveVoters(row), ListFormerHolders(builder, row)});
+PlacementStep RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
+  const ClusterMap& base = builder.GetBase().map;
+  if (base.groups.empty()) return {};
+  const std::vector<double> capacities = ListCapacities(builder);
+  std::vector<PlacementNode> nodes = DescribeNodes(builder, reports, options, capacities);
+  double capacity_bytes = 1;
+  for (NodeId node = 0; node < nodes.size(); ++node) capacity_bytes += nodes[node].weight > 0 ? capacities[node] : 0;
+
+  const std::vector<GroupId>& ids = builder.GetGroupIds();
+  std::vector<PlacementGroup> groups(ids.size());
+  const double counted_width = EstimateSizes(builder, reports.GetUsage(), capacity_bytes, groups);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const GroupRow& row = builder.GetRow(ids[index]);
+    PlacementGroup& group = groups[index];
+    group.targets = row.targets;
+    const bool is_in_place = builder.AreTargetsLiveVoters(row);
+    group.may_move = is_in_place && !builder.IsSplit(ids[index]);
+    if (!is_in_place || !row.past_members.empty()) group.holders = ListFormerHolders(builder, row);
+    if (!is_in_place) AddRunningMove(builder, reports, ids[index], group.move_cost, nodes);
   }
+  const PlacementLimits limits{
+      .max_changes = options.retargets_per_epoch,
+      .moves_per_host = options.moves_per_host,
+      .max_checks = options.placement_checks_per_epoch,
+      .may_even_out = counted_width >= kMinCountedWidth || !base.HasVersion(ClusterVersion::kUpgradedClients)};
   const uint64_t seed = options.placement_seed.value_or(options.seed + builder.GetEpoch());
-  const std::vector<GroupId> changed =
-      RebalanceGroups(DescribeNodes(builder, reports, options), groups, options.retargets_per_epoch, seed);
-  for (const size_t index : changed) builder.EditRow(builder.GetGroupIds()[index]).targets = groups[index].targets;
-  return !changed.empty();
-}
-
-NodeId ChooseSubstitute(const EpochBuilder& builder, GroupId group, NodeId replaced, std::span<const uint32_t> loads) {
-  const std::vector<NodeRecord>& nodes = builder.GetNodes();
-  const GroupRow& row = builder.GetRow(group);
-  NodeId best = kNoNode;
-  std::tuple<ptrdiff_t, bool, uint32_t> best_cost{kReplicaCount, false, 0};
-  for (size_t step = 0; step < nodes.size(); ++step) {
-    const auto node = static_cast<NodeId>((group + step) % nodes.size());
-    const NodeRecord& record = nodes[node];
-    decltype(best_cost) cost{0, record.slow, loads.empty() ? 0 : loads[node]};
-    // The racks are compared last, since that costs the most.
-    if (cost >= best_cost || !CanTakeGroups(record) || node == row.primary.node || Contains(row.targets, node))
-      continue;
-    std::get<0>(cost) = CountRackConflicts(builder, row, replaced, record.rack);
-    if (cost < best_cost) std::tie(best, best_cost) = std::pair(node, cost);
-  }
-  return best;
-}
-
-std::set<std::string_view> ListReceivingRacks(const EpochBuilder& builder) {
-  std::set<std::string_view> racks;
-  for (const NodeRecord& record : builder.GetNodes()) {
-    if (CanTakeGroups(record)) racks.insert(record.rack);
-  }
-  return racks;
-}
-
-bool HasRackForSubstitute(const EpochBuilder& builder, const GroupRow& row, NodeId replaced,
-                          const std::set<std::string_view>& receiving_racks) {
-  const ptrdiff_t limit = GetRackLimit(builder, row);
-  return std::ranges::any_of(
-      receiving_racks, [&](std::string_view rack) { return CountRackConflicts(builder, row, replaced, rack) < limit; });
-}
-
-void RetargetLoneVoters(EpochBuilder& builder, const std::function<bool(NodeId)>& may_replace_voter) {
-  const std::set<std::string_view> receiving_racks = ListReceivingRacks(builder);
-  for (const GroupId group : builder.GetGroupIds()) {
-    const GroupRow& row = builder.GetRow(group);
-    if (!HasLoneVoter(builder, row) || !may_replace_voter(row.voters[row.voters[0] == row.primary ? 1 : 0].node))
-      continue;
-    // Replace the target that left the voters first, since it has the least data.
-    TargetSet candidates = row.targets;
-    std::ranges::stable_partition(candidates, [&](NodeId target) { return !builder.IsVoter(row, target); });
-    for (const NodeId replaced : candidates) {
-      if (builder.GetNode(replaced).up || !HasRackForSubstitute(builder, row, replaced, receiving_racks)) continue;
-      const NodeId best = ChooseSubstitute(builder, group, replaced);
-      if (best == kNoNode ||
-          CountRackConflicts(builder, row, replaced, builder.GetNode(best).rack) >= GetRackLimit(builder, row)) {
-        continue;
-      }
-      KASKADE_COVER("monitor: lone voter retargeted");
-      *std::ranges::find(builder.EditRow(group).targets, replaced) = best;
-      break;
-    }
-  }
+  PlacementStep step = RebalanceGroups(nodes, groups, limits, seed);
+  for (const size_t index : step.changed_groups) builder.EditRow(ids[index]).targets = groups[index].targets;
+  return step;
 }
 
 }  // namespace kaskade

@@ -4,8 +4,8 @@
 
 #include "base/instrumentation.h"
 #include "base/status.h"
+#include "map/domain_rule.h"
 #include "map/quorum.h"
-#include "map/rack_rule.h"
 #include "monitor/placement/mass_failure.h"
 #include "monitor/placement/primary_policy.h"
 
@@ -18,7 +18,7 @@ bool IsValidVoterSet(const EpochBuilder& builder, const GroupRow& row, const Vot
            const bool may_be_added =
                builder.IsLive(voter) && (Contains(row.targets, voter.node) || voter.node == row.stand_in);
            return std::ranges::count(voters, voter) == 1 && (Contains(row.voters, voter) || may_be_added) &&
-                  FitsRackLimit(builder, row, voters, voter.node);
+                  FitsDomainLimits(builder, row, voters, voter.node);
          });
 }
 
@@ -109,7 +109,7 @@ Status RestartLineage(EpochBuilder& builder, GroupId group, const std::vector<No
   for (const NodeId node : candidates) {
     const Member member = builder.GetMember(node);
     if (voters.size() == kQuorumSize || !builder.IsLive(member) || Contains(voters, member)) continue;
-    if (FitsRackLimit(builder, old_row, voters, node) || HasOneRackLeft(builder.GetNodes())) {
+    if (FitsDomainLimits(builder, old_row, voters, node) || HasOneRackLeft(builder.GetNodes())) {
       voters.push_back(member);
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <random>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -14,33 +15,59 @@ namespace {
 
 using Selection = std::vector<WitnessCandidate>;
 
-// Takes `candidates` from their racks in turn, and returns the longest prefix that meets the rack limit, if any
-// applies.
-Selection TakeFromRacksInTurn(const Selection& candidates, bool has_rack_limit) {
-  const auto get_rank = [](const WitnessCandidate& candidate) {
-    return std::tuple(candidate.is_failed, !candidate.is_witness, !candidate.is_running, candidate.node);
+enum class LimitedDomain : uint8_t { kNone, kHost, kRack };
+
+// A candidate with the numbers of better ones in its domains.
+struct RankedCandidate {
+  WitnessCandidate candidate;
+  size_t host_turn = 0;
+  size_t rack_turn = 0;
+};
+
+auto GetHostKey(const WitnessCandidate& candidate) {
+  return std::tuple(candidate.rack, candidate.host, candidate.host.empty() ? candidate.node : 0);
+}
+
+// Takes `candidates` from their racks and hosts in turn, and returns the longest prefix of which no `domain` holds over
+// a third.
+Selection TakeFromDomainsInTurn(const Selection& candidates, LimitedDomain domain) {
+  std::vector<RankedCandidate> ranked;
+  for (const WitnessCandidate& candidate : candidates) ranked.push_back({candidate});
+  const auto get_rank = [](const RankedCandidate& entry) {
+    const WitnessCandidate& candidate = entry.candidate;
+    return std::tuple(candidate.is_failed, entry.host_turn, !candidate.is_witness, !candidate.is_running,
+                      candidate.node);
   };
-  Selection ranked = candidates;
+  std::ranges::sort(ranked, {}, get_rank);
+  std::map<decltype(GetHostKey({})), size_t> host_sizes;
+  for (RankedCandidate& entry : ranked) entry.host_turn = host_sizes[GetHostKey(entry.candidate)]++;
   std::ranges::sort(ranked, {}, get_rank);
   std::map<std::string_view, size_t> rack_sizes;
-  std::vector<Selection> turns;  // Turn N has the Nth best candidate of each rack.
-  for (const WitnessCandidate& candidate : ranked) {
-    const size_t turn = rack_sizes[candidate.rack]++;
-    if (turn == turns.size()) turns.emplace_back();
-    turns[turn].push_back(candidate);
-  }
+  for (RankedCandidate& entry : ranked) entry.rack_turn = rack_sizes[entry.candidate.rack]++;
+  const auto get_turn = [&](const RankedCandidate& entry) {
+    return domain == LimitedDomain::kHost ? entry.host_turn : entry.rack_turn;
+  };
+  std::ranges::stable_sort(ranked, {},
+                           [&](const RankedCandidate& entry) { return std::pair(get_turn(entry), entry.rack_turn); });
   Selection selection;
   size_t valid_count = 0;
-  for (size_t turn = 0; turn < turns.size(); ++turn) {
-    for (const WitnessCandidate& candidate : turns[turn]) {
-      if (selection.size() == kMaxWitnessCount) break;
-      selection.push_back(candidate);
-      const size_t count = selection.size();
-      if (!has_rack_limit || 3 * (turn + 1) <= count || (count == 5 && turn == 1)) valid_count = count;
-    }
+  for (const RankedCandidate& entry : ranked | std::views::take(kMaxWitnessCount)) {
+    selection.push_back(entry.candidate);
+    const size_t count = selection.size();
+    const size_t turn = get_turn(entry);
+    if (domain == LimitedDomain::kNone || 3 * (turn + 1) <= count || (count == 5 && turn == 1)) valid_count = count;
   }
   selection.resize(valid_count);
   return selection;
+}
+
+LimitedDomain ChooseLimitedDomain(const Selection& candidates) {
+  std::set<std::string_view> racks;
+  for (const WitnessCandidate& candidate : candidates) racks.insert(candidate.rack);
+  if (racks.size() >= 3) return LimitedDomain::kRack;
+  std::set<decltype(GetHostKey({}))> hosts;
+  for (const WitnessCandidate& candidate : candidates) hosts.insert(GetHostKey(candidate));
+  return hosts.size() >= 3 ? LimitedDomain::kHost : LimitedDomain::kNone;
 }
 
 // Returns how many more witnesses may fail before a majority is lost.
@@ -52,14 +79,12 @@ ptrdiff_t CountToleratedFailures(const Selection& selection) {
 }  // namespace
 
 std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candidates) {
-  std::set<std::string_view> racks;
-  for (const WitnessCandidate& candidate : candidates) racks.insert(candidate.rack);
-  const bool has_rack_limit = racks.size() >= 3;
-  Selection selection = TakeFromRacksInTurn(candidates, has_rack_limit);
+  const LimitedDomain domain = ChooseLimitedDomain(candidates);
+  Selection selection = TakeFromDomainsInTurn(candidates, domain);
   if (std::ranges::any_of(selection, &WitnessCandidate::is_failed)) {
     Selection healthy = candidates;
     std::erase_if(healthy, [](const WitnessCandidate& candidate) { return candidate.is_failed; });
-    healthy = TakeFromRacksInTurn(healthy, has_rack_limit);
+    healthy = TakeFromDomainsInTurn(healthy, domain);
     if (healthy.size() >= kMinWitnessCount && CountToleratedFailures(healthy) > CountToleratedFailures(selection)) {
       selection = std::move(healthy);
     }
@@ -126,7 +151,8 @@ std::vector<NodeId> WitnessPolicy::ChooseNodes(const EpochBuilder& builder) cons
     // Without its file ID a new witness would count as empty, and so use up a tolerated loss.
     if (!is_witness && acceptors_.FindStatus(peer) == nullptr && !KASKADE_PLANTED_BUG("name_unknown_witness")) continue;
     const bool is_failed = !is_running && (is_override || has_timed_out || (!is_witness && record.evicted));
-    (record.in ? candidates : out_candidates).push_back({node, record.rack, is_witness, is_running, is_failed});
+    (record.in ? candidates : out_candidates)
+        .push_back({node, record.rack, is_witness, is_running, is_failed, record.GetHost()});
     if (is_running) running_nodes.push_back(node);
   }
   std::ranges::sort(out_candidates, {}, [](const WitnessCandidate& candidate) {

@@ -13,6 +13,7 @@ struct WitnessCandidate {
   bool is_witness = false;  // Of the base.
   bool is_running = false;
   bool is_failed = false;  // It has been down for so long that another node should replace it.
+  std::string_view host;   // If it is empty, the node is a host of its own.
 };
 
 // Rule E1. Returns up to kMaxWitnessCount of `candidates`, in node order, taken from the racks in turn. With three or

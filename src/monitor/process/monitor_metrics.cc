@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "map/domain_risks.h"
+
 namespace kaskade {
 
 void WriteMonitorMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsWriter& writer) {
@@ -47,6 +49,10 @@ void WriteMonitorMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsW
     if (nodes[node].address.empty()) continue;
     add_gauge("waiting_groups", "Groups that wait until this node returns, or trust-disks runs.",
               waiting_groups[node].size(), {{"node", std::to_string(node)}});
+  }
+  for (const DomainRisk& risk : ListDomainRisks(monitor.GetMap())) {
+    add_gauge("groups_at_risk", "Groups that the loss of this rack or host alone would stop.", risk.group_count,
+              {{"kind", risk.kind}, {"name", risk.name}});
   }
   add_gauge("missing_objects", "Payloads that live members lack.", health.missing_count);
   add_gauge("displaced_primaries", "Groups not led by their preferred primary.", health.handoff_count);

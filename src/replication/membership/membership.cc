@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
-#include "map/rack_rule.h"
+#include "map/domain_rule.h"
 
 namespace kaskade {
 
@@ -119,7 +119,7 @@ VoterSet Membership::ChooseVoters() const {
   const auto choose = [&](const auto& is_candidate) {
     for (const Progress& progress : members) {
       if (chosen.size() < kReplicaCount && !Contains(chosen, progress.member) && is_candidate(progress) &&
-          FitsRackLimit(map, row, chosen, progress.member.node)) {
+          FitsDomainLimits(map, row, chosen, progress.member.node)) {
         chosen.push_back(progress.member);
       }
     }
@@ -139,8 +139,9 @@ VoterSet Membership::ChooseVoters() const {
   choose([&](const Progress& progress) {
     return is_promotable_target(progress) && progress.space == SpaceState::kNormal;
   });
-  choose(is_live_voter);
+  choose([&](const Progress& progress) { return is_live_voter(progress) && !map.GetNode(progress.member.node).full; });
   choose([&](const Progress& progress) { return is_promotable(progress) && progress.space == SpaceState::kNormal; });
+  choose(is_live_voter);
   choose(is_promotable);
   choose([&](const Progress& progress) { return Contains(row.voters, progress.member) && MayStay(progress.member); });
   if (!IsQuorum(chosen.size())) return row.voters;

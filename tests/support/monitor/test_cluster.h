@@ -30,6 +30,7 @@ struct TestStoreContents {
 struct ScriptedNode {
   BootRequest boot;
   NodeStatus status;
+  StorageReport storage;  // Without its nonce and groups.
   bool is_running = false;
   bool reports_status = true;
   bool reports_other_epochs = false;  // Otherwise it reports only on the newest map.
@@ -158,6 +159,7 @@ class MonitorTestCluster {
   Status probe_status;
   std::map<GroupId, Term> ballots;  // Terms that their owners report as won.
   std::vector<ScriptedNode> nodes;
+  std::function<std::optional<GroupUsage>(GroupId)> count_group = [](GroupId group) { return GroupUsage{group}; };
   std::function<bool(PeerId from, PeerId to)> is_reachable = [](PeerId, PeerId) { return true; };
   ClusterMap map;  // The newest that any monitor has published.
   std::map<NodeId, TimePoint> update_times;
@@ -280,12 +282,25 @@ class MonitorTestCluster {
     const PeerId peer = MakeNodePeer(node);
     if (scripted.status.incarnation == 0) {
       if (scripted.has_acceptor) SendToMonitors(peer, scripted.acceptor->GetStatus());
+      SendToMonitors(peer, MakeStorageReport(node, {}));
       return SendToMonitors(peer, scripted.boot);
     }
     SendToMonitors(peer, MapSubscription{scripted.map_epoch});
     if (scripted.sends_heartbeats) SendToMonitors(peer, MakeHeartbeat(scripted));
-    if (scripted.reports_status && (scripted.map_epoch == map.epoch || scripted.reports_other_epochs))
-      SendToMonitors(peer, MakeStatus(node));
+    if (scripted.reports_status && (scripted.map_epoch == map.epoch || scripted.reports_other_epochs)) {
+      const NodeStatus status = MakeStatus(node);
+      SendToMonitors(peer, MakeStorageReport(node, status.groups));
+      SendToMonitors(peer, status);
+    }
+  }
+
+  StorageReport MakeStorageReport(NodeId node, const std::vector<GroupHealth>& led_groups) const {
+    StorageReport report = nodes[node].storage;
+    report.boot_nonce = nodes[node].boot.boot_nonce;
+    for (const GroupHealth& health : led_groups) {
+      if (const std::optional<GroupUsage> usage = count_group(health.group)) report.groups.push_back(*usage);
+    }
+    return report;
   }
 
   static Heartbeat MakeHeartbeat(const ScriptedNode& scripted) {
