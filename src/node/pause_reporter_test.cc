@@ -47,7 +47,7 @@ TEST_F(PauseReporterTest, RemembersLastingNoiseForAMinuteAtMost) {
 }
 
 TEST_F(PauseReporterTest, ForgetsABurstWithinSeconds) {
-  RunFor(4s, 250ms, 60ms);
+  RunFor(4s, 100ms, 60ms);
   EXPECT_GE(GetReportedPause(), 32ms);
   RunFor(12s, 1s, {});
   EXPECT_EQ(GetReportedPause(), 0ms);
