@@ -261,9 +261,8 @@ void ClientContext::DispatchReply(Reply&& reply) {
 }
 
 void ClientContext::HandleMapUpdate(PeerId sender, MapUpdate&& update) {
-  const size_t group_count = map.groups.GetCount();
   map_cache.HandleUpdate(sender, std::move(update));
-  if (group_count == 0 || group_count == map.groups.GetCount()) return;
+  if (!map_cache.TakeGroupSetChanged()) return;
   KASKADE_COVER("client_follows_split");
   for (const std::shared_ptr<ClientOperation>& operation : slots_) {
     if (!operation) continue;

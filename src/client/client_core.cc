@@ -130,7 +130,8 @@ class ClientCoreImpl final : public ClientCore {
       if (status.ok()) status = CheckFeedVersion(*context_);
       if (!status.ok()) return done(status);
       std::vector<FeedGroup> groups;
-      for (const GroupId group : ListGroupsInRange(map, range)) groups.push_back({group, GetGroupRange(map, group)});
+      for (const GroupId group : ListLeavesOfRootsInRange(map, range))
+        groups.push_back({group, GetGroupRange(map, group)});
       done(std::move(groups));
     });
   }

@@ -27,9 +27,8 @@ IndexServer::IndexServer(const Clock& clock, Network& network, IndexOptions opti
 
 void IndexServer::HandleMessage(PeerId sender, Message&& message) {
   if (auto* update = std::get_if<MapUpdate>(&message)) {
-    const size_t group_count = map_.groups.GetCount();
     map_cache_.HandleUpdate(sender, std::move(*update));
-    if (follower_ && map_.groups.GetCount() != group_count) follower_->HandleSplit();
+    if (map_cache_.TakeGroupSetChanged() && follower_) follower_->HandleSplit();
     return network_.SetClusterVersion(map_.settings.GetVersion());
   }
   if (sender.role != Role::kNode) return AcceptRequest(sender, std::move(message));

@@ -23,6 +23,8 @@ class IndexWriter {
   std::vector<FeedCursor> AssignRanges(std::span<const HashRange> ranges);
   // Rule F5: replaces the stored cursor of `parent` by `children`, which partition it.
   void SplitCursor(HashRange parent, std::span<const FeedCursor> children);
+  // Returns the first generation that its range had, or 0. The caller must give the range to other cursors at once.
+  Generation RemoveCursor(HashRange range);
   // Records that `cursor` has taken `step`.
   void AddStep(const FeedCursor& cursor, const FeedStep& step);
 
@@ -50,8 +52,6 @@ class IndexWriter {
     std::string next_key{kObjectSpace};
   };
 
-  // Returns the first generation that its range had, or 0.
-  Generation RemoveCursor(HashRange range);
   void StartBatch();
   void StartSweepStep();
 

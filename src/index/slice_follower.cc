@@ -44,9 +44,21 @@ void SliceFollower::HandleSplit() {
   const auto was_omitted = std::exchange(is_omitted_, {});
   group_indexes_.clear();
   for (NodeState& node : nodes_) node.groups.clear();
-  std::vector<GroupIndex> child_indexes;
+  std::vector<GroupIndex> new_indexes;
   for (GroupIndex old_index = 0; old_index < old_groups.size(); ++old_index) {
     const GroupState& old = old_groups[old_index];
+    if (const GroupId ancestor = map_.groups.FindCoveringLeaf(old.id).value_or(old.id); ancestor != old.id) {
+      KASKADE_COVER("index: an abandoned split is undone");
+      writer_.RemoveCursor(old.cursor.range);
+      if (!group_indexes_.try_emplace(ancestor, groups_.size()).second) continue;
+      new_indexes.push_back(groups_.size());
+      groups_.push_back({ancestor, {GetGroupRange(map_, ancestor)}});
+      summaries_.emplace_back();
+      group_rounds_.emplace_back();
+      is_omitted_.push_back(false);
+      RecordStep(new_indexes.back(), {.reset = FeedReset::kLoss});
+      continue;
+    }
     std::vector<FeedCursor> child_cursors;
     for (const GroupId leaf : map_.groups.ListLeaves(old.id)) {
       const GroupIndex index = group_indexes_[leaf] = groups_.size();
@@ -56,7 +68,7 @@ void SliceFollower::HandleSplit() {
       } else {
         groups_.push_back(
             {leaf, child_cursors.emplace_back(old.cursor.MakeChild(GetGroupRange(map_, leaf))), old.source_round});
-        child_indexes.push_back(index);
+        new_indexes.push_back(index);
       }
       summaries_.push_back(old_summaries[old_index]);
       group_rounds_.push_back(old_rounds[old_index]);
@@ -68,7 +80,7 @@ void SliceFollower::HandleSplit() {
   omitted_count_ = std::ranges::count(is_omitted_, true);
   blocking_group_ = 0;
   // The statuses of the children have usually arrived before the map.
-  for (const GroupIndex index : child_indexes) {
+  for (const GroupIndex index : new_indexes) {
     for (NodeId node = 0; node < nodes_.size(); ++node) UpdateMembership(node, index);
     UpdateSummary(index);
     ConfirmGroup(index);

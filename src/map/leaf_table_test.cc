@@ -47,6 +47,26 @@ TEST(LeafTableTest, DeltaWithDescendantsRetiresLeaf) {
   }
 }
 
+TEST(LeafTableTest, LeavesStayInRangeOfTheirRoot) {
+  ClusterMap map = MakeMap(3);
+  map.SplitGroup(1);
+  std::vector<Ids> nonempty_lists;
+  for (uint64_t index = 0; index < 256; ++index) {
+    const Ids groups = ListLeavesOfRootsInRange(map, MakeEqualRange(index, 256));
+    if (!groups.empty()) nonempty_lists.push_back(groups);
+  }
+  EXPECT_EQ(nonempty_lists, (std::vector<Ids>{{0}, {5, 6}, {2}}));
+}
+
+TEST(LeafTableTest, FormerGroupsAreReplacedByLeavesWithTheirHashes) {
+  ClusterMap map = MakeMap(3);
+  map.SplitGroup(1);
+  Ids groups = {1, 7, 8};
+  EXPECT_TRUE(ReplaceFormerGroups(map, groups));
+  EXPECT_EQ(groups, (Ids{2, 5, 6}));
+  EXPECT_FALSE(ReplaceFormerGroups(map, groups));
+}
+
 TEST(LeafTableTest, RejectsDeltaThatLeavesGapOrOverlap) {
   ClusterMap map = MakeMap(3);
   map.SplitGroup(0);

@@ -95,7 +95,7 @@ def test_bad_arguments_change_nothing(cluster):
     assert_refused(cluster, "replace", "rack:1", "node:1", message="node 1 would replace itself")
     assert_refused(cluster, "remove", "node:1", message="groups still use these nodes")
     assert_refused(cluster, "declare-lost", "--yes", "node:1", message="node 1 is up")
-    assert_refused(cluster, "explain", GROUP_COUNT, message="not below the group count 48")
+    assert_refused(cluster, "explain", GROUP_COUNT, message="not one of the 48 groups")
     assert_refused(cluster, "locate", "", message="key size is 0")
     assert cluster.run("throttle", "fast", check=False).returncode != 0
     assert b"not a non-negative" in cluster.run("throttle", "-1", check=False).stderr

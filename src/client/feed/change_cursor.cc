@@ -62,18 +62,26 @@ std::string ChangeCursor::Serialize() const {
   return Encode(CursorEnvelope{kCursorFormat, crc32c, std::move(body)});
 }
 
-Status ChangeCursor::SetRanges(const std::vector<HashRange>& ranges) {
+Status ChangeCursor::SetRanges(const std::vector<HashRange>& ranges, std::vector<Change>& changes) {
   std::vector<Group> children;
-  auto parent = groups.begin();
+  std::vector<Change> losses;
+  const auto find_group = [&](uint32_t hash) {
+    return std::ranges::lower_bound(groups, hash, {}, [](const Group& group) { return group.feed.range.last; });
+  };
   for (const HashRange range : ranges) {
-    parent = std::find_if(parent, groups.end(), [&](const Group& group) { return group.feed.range.Contains(range); });
-    if (parent == groups.end()) {
+    const auto first = find_group(range.first);
+    const auto last = find_group(range.last);
+    if (last != groups.end() && first->feed.range.Contains(range)) {
+      children.emplace_back(*first).feed = first->feed.MakeChild(range);
+    } else if (last != groups.end() && range == HashRange{first->feed.range.first, last->feed.range.last}) {
+      ResetAfterLoss(children.emplace_back(Group{.feed = {range}}), losses);
+    } else {
       return MakeError(StatusCode::kInvalidArgument, "the {} hash ranges of the cursor do not fit the {} groups",
                        groups.size(), ranges.size());
     }
-    children.emplace_back(*parent).feed = parent->feed.MakeChild(range);
   }
   groups = std::move(children);
+  std::ranges::move(losses, std::back_inserter(changes));
   return {};
 }
 

@@ -20,8 +20,9 @@ struct ChangeCursor {
   static Result<ChangeCursor> Open(const ChangeOptions& options, std::string scope);
   std::string Serialize() const;
 
-  // Rule F5: gives `groups` the sorted `ranges`. Fails, and changes nothing, unless each lies within one of theirs.
-  Status SetRanges(const std::vector<HashRange>& ranges);
+  // Rule F5: gives `groups` the sorted `ranges`. One that unites several of theirs is of an abandoned split, and adds a
+  // loss to `changes`. Fails, and changes nothing, if any other does not lie within one of theirs.
+  Status SetRanges(const std::vector<HashRange>& ranges, std::vector<Change>& changes);
   // Adds what `page` shows to `changes`. Returns whether the cursor of `group` has changed.
   bool HandlePage(Group& group, const FeedPage& page, std::vector<Change>& changes) const;
   // For a group whose history no longer has the cursor's position.

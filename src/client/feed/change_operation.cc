@@ -29,7 +29,8 @@ ChangeOperation::ChangeOperation(ClientContext& context, std::shared_ptr<ChangeS
                                  Callback<Result<ChangePage>> done)
     : ClientOperation(context, context.ComputeDeadline() - state->stalled_time),
       state_(std::move(state)),
-      done_(std::move(done)) {}
+      done_(std::move(done)),
+      start_time_(context.clock.now) {}
 
 void ChangeOperation::HandleReply(FeedPollReply&& reply) {
   if (first_tag_ == 0 || reply.header.tag < first_tag_ || reply.header.code != ReplyCode::kOk ||
@@ -68,7 +69,7 @@ bool ChangeOperation::HandleDisconnect(NodeId node) {
 
 void ChangeOperation::Advance() {
   if (first_tag_ == 0) {
-    if (IsMapBehindCursor()) return RefreshMapIfStuck(TimePoint::min());
+    if (MayMapBeBehindCursor()) return RefreshMapIfStuck(TimePoint::min());
     if (Status status = PrepareRound(); !status.ok()) return Finish(status);
     first_tag_ = CreateTag();
   }
@@ -96,32 +97,40 @@ void ChangeOperation::Fail(const Status& cause) {
                                       state_->pending_group_count, pending->first)));
 }
 
-bool ChangeOperation::IsMapBehindCursor() const {
+bool ChangeOperation::MayMapBeBehindCursor() const {
   const LeafTable& leaves = context_.map.groups;
+  if (context_.map_cache.GetMonitorReplyTime() > start_time_ + context_.options.map_refresh_interval) return false;
   return state_->groups.empty() && std::ranges::any_of(state_->cursor.groups, [&](const ChangeCursor::Group& group) {
            const std::optional<GroupId> id = leaves.GetTree().FindGroupOfRange(group.feed.range);
            return id && !leaves.Contains(*id) && !leaves.IsRetired(*id);
          });
 }
 
+bool ChangeOperation::HasGroupsOfMap() const {
+  const LeafTable& leaves = context_.map.groups;
+  return state_->groups.size() == leaves.GetCount() &&
+         (state_->evaluated_epoch == context_.map.epoch ||
+          std::ranges::all_of(state_->groups, [&](const auto& item) { return leaves.Contains(item.first); }));
+}
+
 Status ChangeOperation::FollowGroups() {
   const ClusterMap& map = context_.map;
   ChangeStreamState& state = *state_;
-  if (state.groups.size() == map.groups.GetCount()) return {};
+  if (HasGroupsOfMap()) return {};
   const std::vector<GroupId> group_ids = ListGroupsInRange(map, {});
   std::vector<HashRange> ranges(group_ids.size());
   std::ranges::transform(group_ids, ranges.begin(), [&](GroupId group) { return GetGroupRange(map, group); });
-  KASKADE_RETURN_IF_ERROR(state.cursor.SetRanges(ranges));
+  KASKADE_RETURN_IF_ERROR(state.cursor.SetRanges(ranges, changes_));
   const auto is_retired = [&](GroupId group) { return !map.groups.Contains(group); };
   for (auto [parent_id, parent] : std::exchange(state.groups, {})) {
     parent.is_queued &= !is_retired(parent_id);
     for (const GroupId leaf : map.groups.ListLeaves(parent_id)) state.groups[leaf] = parent;
   }
-  if (state.pending_group_count != 0) {
+  for (size_t index = 0; index < group_ids.size(); ++index) state.groups[group_ids[index]].cursor_index = index;
+  if (state.pending_group_count != 0 || first_tag_ != 0) {
     state.pending_group_count =
         std::ranges::count_if(state.groups, [](const auto& item) { return !item.second.is_current; });
   }
-  for (size_t index = 0; index < group_ids.size(); ++index) state.groups[group_ids[index]].cursor_index = index;
   std::erase_if(state.lagging_groups, is_retired);
   std::erase_if(failed_groups_, is_retired);
   std::erase_if(page_requests_, [&](const auto& item) { return is_retired(item.second.group); });

@@ -17,7 +17,7 @@ class FeedSource {
  public:
   virtual ~FeedSource() = default;
 
-  // Yields ListGroupsInRange of the client's map, without a request. It fails unless the nodes serve the feed.
+  // Yields ListLeavesOfRootsInRange of the client's map, without a request. It fails unless the nodes serve the feed.
   virtual void ListFeedGroups(HashRange range, Callback<Result<std::vector<FeedGroup>>> done) = 0;
   // Asks the primary, or another voter if that gives no page. See FeedPageRequest for `limit`. Fails with kNotFound
   // once the group is split. Requires: the group is from ListFeedGroups.

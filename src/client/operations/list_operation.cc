@@ -37,7 +37,7 @@ ListOperation::ListOperation(ClientContext& context, TimePoint deadline, ListOpt
       delimiter_(std::move(delimiter)),
       groups_(std::move(groups)),
       done_(std::move(done)) {
-  ReplaceRetiredGroups(context.map, groups_);
+  ReplaceFormerGroups(context.map, groups_);
 }
 
 void ListOperation::HandleAdmission() {
@@ -108,10 +108,10 @@ void ListOperation::UpdateWakeTime(Stream& stream) {
 
 // Rule Y9: the leaves continue from the cursor of their stream.
 void ListOperation::HandleSplit() {
-  ReplaceRetiredGroups(context_.map, groups_);
-  for (Range& range : truncated_ranges_) ReplaceRetiredGroups(context_.map, range.groups);
+  ReplaceFormerGroups(context_.map, groups_);
+  for (Range& range : truncated_ranges_) ReplaceFormerGroups(context_.map, range.groups);
   for (auto& [id, stream] : streams_) {
-    if (!ReplaceRetiredGroups(context_.map, stream.groups)) continue;
+    if (!ReplaceFormerGroups(context_.map, stream.groups)) continue;
     KASKADE_COVER("client_listing_follows_split");
     // A reply to the request in flight could be taken for one about other groups.
     if (stream.tag != 0) ScheduleRetry(stream);

@@ -42,7 +42,8 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
   virtual bool HandleDisconnect(NodeId node) = 0;
   virtual bool HandleIndexDisconnect(uint32_t /*server*/) { return false; }
 
-  // Runs as soon as the map has retired any group, before other events. Must neither send nor complete.
+  // Runs as soon as the map has retired any group, or has undone an abandoned split, before other events. Must neither
+  // send nor complete.
   virtual void HandleSplit() {}
 
   // Runs after each event and each map change, once there is a map. The first call must not complete the operation.

@@ -53,9 +53,12 @@ Status MapCache::GetBootstrapStatus(bool is_expired) const {
 }
 
 void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
+  const size_t group_count = map_.groups.GetCount();
   for (MapDelta& delta : DecodeDeltas(update)) {
     ApplyDelta(delta, delta.base_epoch == 0 && sender == asked_monitor_);
   }
+  has_group_set_changed_ |= group_count != 0 && group_count != map_.groups.GetCount();
+  if (sender.role == Role::kMonitor) monitor_reply_time_ = clock_.now;
   if (sender == MakeNodePeer(fetch_node_)) fetch_node_ = kNoNode;
   if (!HasMap() && sender.role == Role::kMonitor && sender.id < monitors_.size()) {
     monitors_[sender.id] = {.next_request_time = clock_.now + options_.map_refresh_interval,
@@ -64,7 +67,20 @@ void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
   }
 }
 
+bool MapCache::UndoesSplit(const MapDelta& snapshot) const {
+  const auto is_retired = [&](GroupId group) { return map_.groups.IsRetired(group); };
+  return asked_group_count_ == map_.groups.GetCount() &&
+         std::ranges::any_of(snapshot.rows, is_retired, &RowChange::group) && snapshot.settings &&
+         GetRootCountAfter(map_, snapshot) == map_.groups.GetTree().root_count && IsValidDelta({}, snapshot);
+}
+
 void MapCache::ApplyDelta(MapDelta& delta, bool is_correction) {
+  if (is_correction && delta.epoch != 0 && UndoesSplit(delta)) {
+    KASKADE_COVER("client_undoes_abandoned_split");
+    map_.groups = {};
+    unconfirmed_epochs_.clear();
+    has_group_set_changed_ = true;
+  }
   if (is_correction && delta.epoch != 0 && IsValidDelta(map_, delta)) map_.epoch = 0;
   if (delta.epoch <= map_.epoch || (delta.base_epoch != 0 && delta.base_epoch != map_.epoch)) return;
   for (RowChange& change : delta.rows) {
@@ -165,6 +181,7 @@ void MapCache::RequestRefresh() {
 void MapCache::AskMonitor() {
   KASKADE_COVER("client_refreshes_map_from_monitor");
   asked_monitor_ = MakeMonitorPeer(random_.DrawIndex(monitors_.size()));
+  asked_group_count_ = map_.groups.GetCount();
   network_.Send(*asked_monitor_, MapRequest{.known_epoch = map_.epoch});
   if (unconfirmed_epochs_.empty()) return;
   // The map confirms the other rows as it advances, until only lost ones remain.

@@ -50,6 +50,9 @@ class MapCache {
 
   // Returns whether anything changed since the last call.
   bool TakeChanged() { return std::exchange(changed_, false); }
+  // Returns whether splits, or a correction that undoes some, have changed the set of groups since the last call.
+  bool TakeGroupSetChanged() { return std::exchange(has_group_set_changed_, false); }
+  TimePoint GetMonitorReplyTime() const { return monitor_reply_time_; }
   // Returns the groups that have got a newer row from a map, or a voter that has come up, since the last call. It omits
   // those with a suspect voter: after a power cut they wait for it, and far outnumber the others.
   std::vector<GroupId> TakeRenewedGroups();
@@ -67,6 +70,8 @@ class MapCache {
 
   // With `is_correction`, `delta` is a snapshot that replaces even a newer map and newer rows.
   void ApplyDelta(MapDelta& delta, bool is_correction);
+  // Whether the valid `snapshot` of the asked monitor lacks a split that the map had when it was asked.
+  bool UndoesSplit(const MapDelta& snapshot) const;
   // Requires: `delta` is about to be applied.
   void RecordRenewedGroups(const MapDelta& delta);
   void AskMonitor();
@@ -83,11 +88,14 @@ class MapCache {
   std::vector<GroupId> renewed_groups_;
   std::optional<PeerId> asked_monitor_;  // The one that RequestRefresh asked last.
   NodeId fetch_node_ = kNoNode;          // The node that was last asked for a delta, until it answers.
+  size_t asked_group_count_ = 0;         // Of the map when it asked `asked_monitor_`.
+  TimePoint monitor_reply_time_ = TimePoint::min();
   TimePoint fetch_expiry_time_ = TimePoint::min();
   TimePoint next_refresh_time_ = TimePoint::min();
   uint32_t refresh_count_ = 0;
   bool has_lost_monitor_ = false;
   bool changed_ = false;
+  bool has_group_set_changed_ = false;
 };
 
 }  // namespace kaskade

@@ -74,7 +74,7 @@ Task<> BucketFences::Raise(std::string bucket_name) {
   bool knows_all_values = KASKADE_PLANTED_BUG("s3_fence_trusts_one_group");
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     const PassResult result = co_await RunPass(bucket_name);
-    if (result == PassResult::kMapChanged) continue;
+    if (result == PassResult::kLineageChanged) continue;
     if (result == PassResult::kRaisedAll || std::exchange(knows_all_values, true)) co_return;
     KASKADE_COVER("s3_fence_needs_a_second_pass");
   }
@@ -96,19 +96,22 @@ Task<BucketFences::PassResult> BucketFences::RunPass(const std::string& bucket_n
   PassResult result = PassResult::kRaisedAll;
   RequestScope* scope = co_await CurrentScope();
   const auto raise_group = [&](size_t index) -> Task<> {
-    const uint64_t hash = first_hashes[index];
-    const std::string key = MakeFenceKey(bucket_name, hash);
-    Batch batch;
-    batch.conditions.push_back(RequireAtMost(bucket_name, hash, previous));
-    const WriteResult write = co_await storage_.PutBatch(key, Bytes(), metadata, std::move(batch));
-    if (!write.version) {
-      co_await ReadFence(bucket_name, hash);
-      result = std::max(result, PassResult::kFoundHigher);
+    // After a split the write may have reached only the first child, so the others follow.
+    for (uint64_t hash = first_hashes[index];;) {
+      const std::string key = MakeFenceKey(bucket_name, hash);
+      Batch batch;
+      batch.conditions.push_back(RequireAtMost(bucket_name, hash, previous));
+      const WriteResult write = co_await storage_.PutBatch(key, Bytes(), metadata, std::move(batch));
+      if (!write.version) {
+        co_await ReadFence(bucket_name, hash);
+        result = std::max(result, PassResult::kFoundHigher);
+      }
+      // A loss may have taken the highest value.
+      const KeyLocation location = co_await storage_.Locate(key);
+      if (location.lineage > lineage) result = PassResult::kLineageChanged;
+      if (location.last_hash >= first_hashes[index + 1] - 1) break;
+      hash = location.last_hash + 1;
     }
-    // A split before the write leaves a group without the fence, and a loss may have taken the highest value.
-    const KeyLocation location = co_await storage_.Locate(key);
-    if (location.last_hash + 1 != first_hashes[index + 1] || location.lineage > lineage)
-      result = PassResult::kMapChanged;
     if (scope != nullptr) scope->RecordProgress();
   };
   co_await RunConcurrently(storage_.GetExecutor(), first_hashes.size() - 1, raise_group, kMaxConcurrentWriteCount);

@@ -46,7 +46,7 @@ class BucketFences {
   Task<> Raise(std::string bucket_name);
 
  private:
-  enum class PassResult : uint8_t { kRaisedAll, kFoundHigher, kMapChanged };
+  enum class PassResult : uint8_t { kRaisedAll, kFoundHigher, kLineageChanged };
 
   // Writes a value above the known one into each group that has a lower one, and reads the others.
   Task<PassResult> RunPass(const std::string& bucket_name);

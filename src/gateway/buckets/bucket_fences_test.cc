@@ -129,6 +129,20 @@ TEST_F(BucketFenceTest, FenceReachesBothChildrenOfAGroupThatSplitsMeanwhile) {
   for (const uint64_t hash : {0, 100}) EXPECT_GT(client_.Run(fences.ReadFence("bucket", hash)), FenceValue());
 }
 
+TEST_F(BucketFenceTest, FenceIsRaisedWhileGroupsKeepSplitting) {
+  constexpr size_t kGroupCount = 100;
+  client_.is_unavailable = [this](const std::string& /*key*/) {
+    if (client_.last_hashes.size() < kGroupCount) client_.last_hashes.insert(1000 * client_.last_hashes.size());
+    return false;
+  };
+  BucketFences fences(cluster_.first.storage);
+  client_.Run(fences.Raise("bucket"));
+  ASSERT_EQ(client_.last_hashes.size(), kGroupCount);
+  EXPECT_EQ(write_count_, 1 + kGroupCount);
+  for (const uint64_t hash : client_.last_hashes)
+    EXPECT_GT(client_.Run(fences.ReadFence("bucket", hash)), FenceValue());
+}
+
 // The gateway learns of the fence while its lookup of the bucket, which precedes the deletion, is still on its way.
 TEST(BucketFenceRaceTest, PutAndDeletionNeverBothSucceed) {
   RunSeeds([](TestCluster& cluster, double /*failure_rate*/, uint64_t /*seed*/) {

@@ -24,10 +24,13 @@ bool IsOldByWallClock(const kaskade::ObjectRecord& record, const FeedPage& page,
   return (time_us > page.unix_us ? time_us - page.unix_us : page.unix_us - time_us) >= age_us;
 }
 
-Task<FeedPage> AwaitPage(Executor& executor, FeedSource& feed, FeedQuery query, uint32_t limit, FeedFilter filter) {
+// Returns nothing if the group has been split.
+Task<std::optional<FeedPage>> AwaitPage(Executor& executor, FeedSource& feed, FeedQuery query, uint32_t limit,
+                                        FeedFilter filter) {
   Completion<Result<FeedPage>> read(
       executor, [&](auto done) { feed.ReadFeedPage(query, limit, std::move(filter), std::move(done)); });
   Result<FeedPage> page = co_await read;
+  if (page.code() == StatusCode::kNotFound) co_return std::nullopt;
   if (!page.ok()) throw S3Error(kServiceUnavailable, "{}", page.status().message());
   co_return *std::move(page);
 }
@@ -274,10 +277,10 @@ Task<bool> DelayedCursors::RunActions(const RuleMatcher& matcher, const kaskade:
 
 Task<std::optional<FeedPage>> DelayedCursors::ReadPage(FeedQuery query, uint32_t limit, FeedFilter filter) {
   ++counters_.page_count;
-  std::optional<FeedPage> page = co_await RunWithTimeout(
+  std::optional<std::optional<FeedPage>> page = co_await RunWithTimeout(
       storage_, AwaitPage(storage_.GetExecutor(), feed_, query, limit, std::move(filter)), kStepTimeout);
   if (!page) RecordFailure(fmt::format("no voter of group {} has sent a page of the feed", query.group));
-  co_return page;
+  co_return std::move(page).value_or(std::nullopt);
 }
 
 void DelayedCursors::RecordFailure(std::string_view description) {

@@ -168,6 +168,12 @@ TEST(RangeStateTest, ChildrenTakeOverTheStateOfTheirParent) {
   state.SetGroups({{{4, MakeEqualRange(0, 8)}, {5, MakeEqualRange(1, 8)}}});
   EXPECT_THAT(state.groups, ElementsAre(RangeState::Group{MakeEqualRange(0, 8), 0, {{1, 9}}, {5}},
                                         RangeState::Group{MakeEqualRange(1, 8), 0, {{1, 9}}, {5}}));
+
+  // A gateway whose map lacks the split must not restart the ages.
+  state.groups[0].positions[0] = {2, 11};
+  state.groups[1].cursor_indexes[0] = 7;
+  state.SetGroups({{{0, MakeEqualRange(0, 4)}}});
+  EXPECT_THAT(state.groups, ElementsAre(RangeState::Group{MakeEqualRange(0, 4), 0, {{1, 9}}, {5}}));
 }
 
 }  // namespace

@@ -43,6 +43,13 @@ bool TryMergeCursors(RangeState& state, size_t first, size_t second) {
   return true;
 }
 
+// Lower positions and cursors only delay actions or repeat them.
+void MergeGroup(RangeState::Group& group, const RangeState::Group& sibling) {
+  std::ranges::transform(group.positions, sibling.positions, group.positions.begin(), std::ranges::min);
+  std::ranges::transform(group.cursor_indexes, sibling.cursor_indexes, group.cursor_indexes.begin(), std::ranges::min);
+  if (group.lineage != sibling.lineage) std::ranges::fill(group.cursor_indexes, 0);
+}
+
 }  // namespace
 
 std::optional<RangeState> RangeState::Parse(std::string_view payload) {
@@ -74,9 +81,13 @@ void RangeState::SetGroups(std::span<const FeedGroup> current_groups) {
   if (std::ranges::equal(groups, current_groups, {}, &Group::range, &FeedGroup::range)) return;
   const std::vector<Group> previous_groups = std::exchange(groups, {});
   for (const FeedGroup& current : current_groups) {
-    const auto parent =
-        std::ranges::find_if(previous_groups, [&](const Group& group) { return group.range.Contains(current.range); });
-    Group& group = parent != previous_groups.end() ? groups.emplace_back(*parent) : groups.emplace_back();
+    auto previous = std::ranges::lower_bound(previous_groups, current.range.first, {},
+                                             [](const Group& group) { return group.range.last; });
+    const auto is_overlapping = [&] {
+      return previous != previous_groups.end() && previous->range.Overlaps(current.range);
+    };
+    Group& group = groups.emplace_back(is_overlapping() ? *previous++ : Group());
+    for (; is_overlapping(); ++previous) MergeGroup(group, *previous);
     group.range = current.range;
     group.positions.resize(checkpoint_times_us.size());
     group.cursor_indexes.resize(cursors.size());

@@ -43,7 +43,8 @@ struct RangeState {
   static std::optional<RangeState> Parse(std::string_view payload);
   std::string Serialize() const;
 
-  // Gives `groups` the order of `current_groups`. A child takes over its parent's state (rule F5).
+  // Gives `groups` the order of `current_groups`. A child takes over its parent's state (rule F5). If the
+  // map lacks a split that the state has, the parent gets the lower positions of its children.
   void SetGroups(std::span<const FeedGroup> current_groups);
   // Adds a checkpoint at `clock_us`, and thins the older ones. A group without a position keeps its last one.
   void AddCheckpoint(std::span<const std::optional<LogPosition>> positions, Duration day_length);

@@ -13,9 +13,9 @@ bool TermRequestQueue::IsCurrent(const TermRequest& request) const {
 
 void TermRequestQueue::AddRequest(NodeId sender, const TermRequest& request) {
   const std::optional<GroupId> leaf = map_.groups.FindCoveringLeaf(request.group);
-  if (!leaf || !NamesNode(map_.groups[*leaf], sender) || !map_.GetNode(sender).up) return;
+  if (!leaf || !map_.GetNode(sender).up) return;
   if (*leaf != request.group && map_.HasVersion(ClusterVersion::kUpgradedClients)) forked_groups_.insert(*leaf);
-  if (!IsCurrent(request)) return;
+  if (!IsCurrent(request) || !NamesNode(map_.groups[*leaf], sender)) return;
   TermRequest& queued = requests_[request.group];
   if (request.term >= queued.term) queued = request;
 }

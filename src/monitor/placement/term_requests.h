@@ -24,7 +24,7 @@ class TermRequestQueue {
 
   const ClusterMap& map_;
   std::map<GroupId, TermRequest> requests_;  // That with the highest term.
-  // A member has forked these in an epoch that an override has abandoned, so it can only take part in their children.
+  // A node has forked these in an epoch that an override has abandoned, so it can only take part in their children.
   std::set<GroupId> forked_groups_;
 };
 
