@@ -75,8 +75,6 @@ struct MonitorOptions {
   Duration noisy_pause = 24ms;
   Duration handoff_interval = 10s;
 
-  bool can_split = true;
-
   // Failure policy.
   Duration eviction_delay = 30s;
   // A group with an evicted target gets a metadata-only third voter, so that a second failure costs a failover and not

@@ -103,6 +103,9 @@ class Store {
 
   // Rule S: makes the store record proofs of commits from soon on. Release 34df209 can then no longer open it.
   virtual void EnableCommitProofs() {}
+  // Records the cluster's tree soon, so that a salvage that has lost a fork keeps the groups free of overlap. Requires:
+  // the cluster version allows splits.
+  virtual void SetGroupTree(GroupTree /*tree*/) {}
 
   // Mutations.
 
@@ -227,6 +230,7 @@ class Store {
   // work. Requires: `select` copies only puts.
   virtual KeyScan ScanKeys(GroupId group, std::string_view prefix, std::string_view start_after, bool may_wait,
                            const KeySelector& select) = 0;
+  // For some time after a fork it is an upper bound, which includes missing puts of the other descendants.
   virtual uint64_t GetMissingCount(GroupId group) const = 0;
   // False until the store has checked, since it was opened, that the files of the group's payloads are whole.
   virtual bool IsAudited(GroupId /*group*/) const { return true; }

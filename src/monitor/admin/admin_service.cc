@@ -252,8 +252,6 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
   if (command == "split") {
     return [this, groups = request.at("group_ids").get<std::vector<uint64_t>>(),
             is_forced = request.value("force", false)](EpochBuilder& builder) {
-      if (!view_.options.can_split)
-        return Status(StatusCode::kInvalidArgument, "this build's disk store cannot split groups");
       return SplitGroups(builder, view_.reports, groups, is_forced);
     };
   }

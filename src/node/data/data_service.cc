@@ -76,7 +76,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
       : context_{options, self, incarnation, clock, map, store, disk_trust, network, *this},
         control_plane_(control_plane),
         next_sweep_time_(clock.now) {
-    if (map.HasVersion(ClusterVersion::kUpgradedServers)) store.EnableCommitProofs();
+    ConfigureStore();
     context_.quarantine.Load(recovered_groups);
     FinishInterruptedForks(map.groups, store, recovered_groups);
     MarkUncertainBackfills(store, recovered_groups);
@@ -94,7 +94,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     const bool skips_epochs =
         delta.epoch > GetFollowingEpoch(delta.base_epoch) && !KASKADE_PLANTED_BUG("admit_across_skip");
     if (delta.base_epoch == 0 || skips_epochs) context_.snapshot_epoch = delta.epoch;
-    if (context_.map.HasVersion(ClusterVersion::kUpgradedServers)) context_.store.EnableCommitProofs();
+    ConfigureStore();
     const size_t leaf_count = context_.map.groups.GetCount();
     if (std::exchange(leaf_count_, leaf_count) != leaf_count || delta.base_epoch == 0) ForkRetiredGroups();
     for (const RowChange& change : delta.rows) ApplyMapRow(change.group);
@@ -327,6 +327,13 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
  private:
+  void ConfigureStore() {
+    const ClusterMap& map = context_.map;
+    if (map.HasVersion(ClusterVersion::kUpgradedServers)) context_.store.EnableCommitProofs();
+    if (map.HasVersion(ClusterVersion::kUpgradedClients) && !map.groups.empty())
+      context_.store.SetGroupTree(map.groups.GetTree());
+  }
+
   void SuspectNode(NodeId node) override { control_plane_.SuspectNode(node); }
 
   void SuspectPrimary(NodeId node) override { control_plane_.SuspectPrimary(node); }

@@ -47,10 +47,10 @@ void BlobRemover::QueueReleasedBlobs(TimePoint now) {
 
 bool BlobRemover::RequeueUnclaimedBlobs(TimePoint now) {
   size_t count = 0;
-  for (auto& [group, blobs] : unclaimed_blobs_) {
+  for (auto& [instance, blobs] : unclaimed_blobs_) {
     for (; count < kMaxStepCount && !blobs.empty(); ++count, blobs.erase(blobs.begin())) {
       const QueuedBlob& queued = blobs.begin()->second;
-      if (state_.IsBlobUnclaimed(state_.FindGroup(group, queued.key.instance), queued.key.id)) break;
+      if (state_.IsBlobUnclaimed(queued.key)) break;
       unclaimed_bytes_ -= queued.size;
       released_bytes_ += queued.size;
       RenewRetention(queued, now);
@@ -89,11 +89,10 @@ TimePoint BlobRemover::ExpireBlobs(std::deque<QueuedBlob>& queue, TimePoint now)
     ReleasedBlob* blob = found != state_.released_blobs.end() ? &found->second : nullptr;
     if (blob == nullptr || blob->sequence != queued.sequence || blob->is_kept || blob->removing) {
       released_bytes_ -= queued.size;
-    } else if (const GroupStorage* group = state_.FindInstance(queued.key.instance);
-               state_.IsBlobUnclaimed(group, queued.key.id)) {
+    } else if (state_.IsBlobUnclaimed(queued.key)) {
       released_bytes_ -= queued.size;
       unclaimed_bytes_ += queued.size;
-      unclaimed_blobs_[group->header.id].emplace(queued.sequence, queued);
+      unclaimed_blobs_[queued.key.instance].emplace(queued.sequence, queued);
     } else if ((std::exchange(blob->was_read, false) && !space_.IsShort()) || use_counts_.contains(queued.key) ||
                (blob->needs_search && blob->sequence > state_.searched_sequence)) {
       RenewRetention(queued, now);

@@ -63,7 +63,7 @@ class BlobRemover {
   std::vector<std::function<void()>> waiters_;
   uint64_t released_bytes_ = 0;
   uint64_t unclaimed_bytes_ = 0;
-  std::map<GroupId, std::multimap<Sequence, QueuedBlob>> unclaimed_blobs_;  // Their retention has ended.
+  std::map<GroupInstance, std::multimap<Sequence, QueuedBlob>> unclaimed_blobs_;  // Their retention has ended.
 
   // A blob passes these in order, and the second only if it is used after its release or is too large to go early.
   std::deque<QueuedBlob> unused_queue_;

@@ -48,37 +48,54 @@ Chunk ReadPieces(const std::vector<Bytes>& pieces, uint64_t offset, uint32_t len
 }  // namespace
 
 BlobStore::BlobStore(StoreState& state, SpaceMonitor& space) : state_(state), context_(state.context), space_(space) {
-  state_.on_blob_released = [this](GroupId group, RequestId blob) {
-    damaged_unused_blobs_.erase({group, blob});
-    const auto staged = staged_blobs_.find({group, blob});
-    if (staged != staged_blobs_.end()) staged->second.is_released = true;
-    DropStagedBlob({group, blob});
+  state_.on_blob_released = [this](const GroupStorage& group, RequestId blob) {
+    if (!state_.FindClaimedSize({group.blob_instance, blob})) damaged_unused_blobs_.erase({group.blob_instance, blob});
+    const StagedKey key = FindStagedKey(group.header.id, blob);
+    const auto staged = staged_blobs_.find(key);
+    // A relative may still continue the blob of an ancestor.
+    if (staged == staged_blobs_.end() || staged->second.group != group.header.id) return;
+    staged->second.is_released = true;
+    DropStagedBlob(key);
   };
+}
+
+BlobStore::StagedKey BlobStore::FindStagedKey(GroupId group, RequestId blob) const {
+  for (std::optional<GroupId> id = group; id && !staged_blobs_.empty(); id = state_.FindParent(*id)) {
+    if (staged_blobs_.contains({*id, blob})) return {*id, blob};
+  }
+  return {group, blob};
+}
+
+std::vector<GroupId> BlobStore::ListClaimants(GroupId group, GroupInstance blob_instance) const {
+  std::vector<GroupId> claimants;
+  for (const GroupStorage* leaf : state_.ListLeaves(group)) {
+    if (leaf->blob_instance == blob_instance) claimants.push_back(leaf->header.id);
+  }
+  return claimants;
 }
 
 std::optional<uint64_t> BlobStore::FindCompleteSize(GroupId group_id, RequestId blob) const {
   const GroupStorage* group = state_.FindGroup(group_id);
-  if (group == nullptr || staged_blobs_.contains({group_id, blob})) return std::nullopt;
-  if (damaged_unused_blobs_.contains({group_id, blob})) return std::nullopt;
+  if (group == nullptr || IsStaged(group_id, blob)) return std::nullopt;
+  const BlobKey key{group->blob_instance, blob};
+  if (damaged_unused_blobs_.contains(key)) return std::nullopt;
   if (const auto unused = group->unused_blobs.find(blob); unused != group->unused_blobs.end()) return unused->second;
-  const RecordCounts& counts = group->records.counts();
-  if (counts.missing_or_blob_count == counts.missing_count) return std::nullopt;
-  if (state_.released_blobs.contains({group->header.instance, blob})) return std::nullopt;
-  const Result<uint64_t> size = FindBlobSize(context_, {group->header.instance, blob});
+  // A relative may release a blob on which only it has a claim.
+  if (group->records.counts().GetBlobCount() == 0 || state_.released_blobs.contains(key) || state_.FindClaimedSize(key))
+    return std::nullopt;
+  const Result<uint64_t> size = FindBlobSize(context_, key);
   return size.ok() ? std::optional(*size) : std::nullopt;
 }
 
-std::optional<uint64_t> BlobStore::FindDamagedSize(const GroupStorage& group, RequestId blob) const {
-  const auto unused = group.unused_blobs.find(blob);
-  if (unused != group.unused_blobs.end() && damaged_unused_blobs_.contains({group.header.id, blob}))
-    return unused->second;
-  const auto released = state_.released_blobs.find({group.header.instance, blob});
+std::optional<uint64_t> BlobStore::FindDamagedSize(BlobKey blob) const {
+  if (const auto size = damaged_unused_blobs_.contains(blob) ? state_.FindClaimedSize(blob) : std::nullopt) return size;
+  const auto released = state_.released_blobs.find(blob);
   if (released == state_.released_blobs.end() || !released->second.is_kept) return std::nullopt;
   return released->second.size;
 }
 
 uint64_t BlobStore::GetStagedSize(GroupId group, RequestId blob) const {
-  const auto staged = staged_blobs_.find({group, blob});
+  const auto staged = staged_blobs_.find(FindStagedKey(group, blob));
   return staged != staged_blobs_.end() ? staged->second.size : FindCompleteSize(group, blob).value_or(0);
 }
 
@@ -92,7 +109,7 @@ std::vector<RequestId> BlobStore::ListUnusedBlobs(GroupId group_id) const {
   return blobs;
 }
 
-BlobStore::StagedBlob& BlobStore::GetOrCreateStagedBlob(const StagedKey& key) {
+BlobStore::StagedBlob& BlobStore::GetOrCreateStagedBlob(const StagedKey& key, GroupId group) {
   // Each holds a descriptor, and the process would end without one.
   if (!staged_blobs_.contains(key) &&
       staged_blobs_.size() >= std::min(context_.options.max_staged_blobs, GetMaxStagingFileCount())) {
@@ -103,6 +120,7 @@ BlobStore::StagedBlob& BlobStore::GetOrCreateStagedBlob(const StagedKey& key) {
   }
   const auto [staged, is_new] = staged_blobs_.try_emplace(key);
   if (is_new) staged->second.block_checksums = BlockChecksums(key.second);
+  if (staged->second.waiters.empty()) staged->second.group = group;
   staged->second.idle_time = kNever;
   return staged->second;
 }
@@ -115,7 +133,7 @@ std::filesystem::path BlobStore::CreateStagingPath() {
 void BlobStore::SuspendStagedBlobs() {
   FileSystem& file_system = context_.file_system;
   const auto suspend = [&](const StagedKey& key, const StagedBlob& staged) {
-    const std::filesystem::path path = context_.layout.GetSuspendedBlobPath(key.first, key.second);
+    const std::filesystem::path path = context_.layout.GetSuspendedBlobPath(staged.group, key.second);
     const auto writer =
         staged.writer ? staged.writer : std::make_shared<BlobFileWriter>(file_system, CreateStagingPath());
     for (const Bytes& piece : staged.pieces) KASKADE_RETURN_IF_ERROR(writer->Append(piece.view()));
@@ -136,8 +154,8 @@ void BlobStore::SuspendStagedBlobs() {
 void BlobStore::CheckUnusedBlobSizes() {
   for (const auto& [id, group] : state_.groups) {
     for (const auto& [blob, size] : group->unused_blobs) {
-      const Result<uint64_t> found_size = FindBlobSize(context_, {group->header.instance, blob});
-      if (!found_size.ok() || *found_size != size) DiscardDamagedBlob(*group, blob, std::nullopt);
+      const Result<uint64_t> found_size = FindBlobSize(context_, {group->blob_instance, blob});
+      if (!found_size.ok() || *found_size != size) DiscardDamagedBlob({group->blob_instance, blob}, std::nullopt);
     }
   }
 }
@@ -162,13 +180,15 @@ Status BlobStore::ResumeStagedBlob(const std::filesystem::path& path) {
   const std::optional<RequestId> blob = ParseBlobPath(path);
   if (!group || !blob) return {};
   const StagedKey key{static_cast<GroupId>(*group), *blob};
-  if (HasCompleteBlob(key.first, key.second)) return {};  // A staged copy would hide it.
+  const auto has_blob = [&](const GroupStorage* leaf) { return HasCompleteBlob(leaf->header.id, *blob); };
+  if (std::ranges::any_of(state_.ListLeaves(key.first), has_blob)) return {};  // A staged copy would hide it.
   const auto reader = BlobFileReader::Open(path, *blob, std::nullopt);
   if (!reader.ok()) return reader.status();
   const std::filesystem::path staging_path = CreateStagingPath();
   KASKADE_RETURN_IF_ERROR(context_.file_system.Rename(path, staging_path));
   const BlockChecksums& checksums = (*reader)->checksums();
   staged_blobs_[key] = {
+      .group = key.first,
       .writer = std::make_shared<BlobFileWriter>(context_.file_system, staging_path, checksums.size()),
       .block_checksums = checksums,
       .size = checksums.size(),
@@ -215,8 +235,8 @@ void BlobStore::HandleWriteError(const Status& status) {
 
 void BlobStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, const Chunk& chunk, StatusCallback done) {
   if (HasCompleteBlob(group, blob)) return done({});
-  const StagedKey key{group, blob};
-  StagedBlob& staged = GetOrCreateStagedBlob(key);
+  const StagedKey key = FindStagedKey(group, blob);
+  StagedBlob& staged = GetOrCreateStagedBlob(key, group);
   if (offset > staged.size) {
     return done(MakeError(StatusCode::kInvalidArgument, "offset {} is past the staged size {}", offset, staged.size));
   }
@@ -302,27 +322,37 @@ void BlobStore::DropStagedBlob(const StagedKey& key) {
 }
 
 void BlobStore::DropStagedBlobs(GroupId group) {
-  std::erase_if(damaged_unused_blobs_, [&](const StagedKey& key) { return key.first == group; });
-  for (auto staged = staged_blobs_.lower_bound({group, {}});
-       staged != staged_blobs_.end() && staged->first.first == group;) {
-    DropStagedBlob(StagedKey((staged++)->first));
+  const GroupStorage* storage = state_.FindGroup(group);
+  if (storage != nullptr && state_.ListRelatives(storage->blob_instance).size() == 1)
+    std::erase_if(damaged_unused_blobs_, [&](const BlobKey& key) { return key.instance == storage->blob_instance; });
+  const auto is_last_claimant = [&](GroupId staging_group) {
+    return staging_group == group ||
+           (storage != nullptr && state_.FindParent(group) && state_.tree.IsAncestorOrSelf(staging_group, group) &&
+            state_.ListLeaves(staging_group).size() == 1);
+  };
+  for (auto next = staged_blobs_.begin(); next != staged_blobs_.end();) {
+    const auto& [key, staged] = *next++;
+    if (is_last_claimant(staged.group)) DropStagedBlob(StagedKey(key));
   }
 }
 
 void BlobStore::CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c, StatusCallback done) {
-  if (const auto complete_size = FindCompleteSize(group, blob)) {
-    return done(*complete_size == size ? Status() : MakeSizeError(*complete_size, size, crc32c));
+  // A deferred call may name a group that was forked meanwhile. It then completes the blob for all descendants.
+  const std::vector<GroupStorage*> leaves = state_.ListLeaves(group);
+  for (const GroupStorage* leaf : leaves) {
+    const std::optional<uint64_t> complete_size = FindCompleteSize(leaf->header.id, blob);
+    if (complete_size) return done(*complete_size == size ? Status() : MakeSizeError(*complete_size, size, crc32c));
   }
-  const GroupStorage* storage = state_.FindGroup(group);
-  const bool is_replacement = storage != nullptr && FindDamagedSize(*storage, blob);
-  const BlobKey blob_key{storage != nullptr ? storage->header.instance : kUnknownInstance, blob};
+  const GroupStorage* storage = leaves.empty() ? nullptr : leaves.front();
+  const BlobKey blob_key{storage != nullptr ? storage->blob_instance : kUnknownInstance, blob};
+  const bool is_replacement = FindDamagedSize(blob_key).has_value();
   const Status file_status = storage != nullptr
                                  ? GetFileSize(context_.layout.GetBlobPath(blob_key.instance, blob)).status()
                                  : Status(StatusCode::kNotFound, {});
   // A record may use a file that cannot be looked up. Registered again, it would expire as an unused blob.
   if (!is_replacement && file_status.code() == StatusCode::kUnavailable) return done(file_status);
-  const StagedKey key{group, blob};
-  StagedBlob& staged = GetOrCreateStagedBlob(key);
+  const StagedKey key = FindStagedKey(group, blob);
+  StagedBlob& staged = GetOrCreateStagedBlob(key, group);
   const auto released = state_.released_blobs.find(blob_key);
   if (staged.verification || (released != state_.released_blobs.end() && released->second.removing)) {
     auto retry = [=, this, done = std::move(done)] { CompleteBlob(group, blob, size, crc32c, done); };
@@ -334,50 +364,65 @@ void BlobStore::CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint3
     DropStagedBlob(key);
     return done(status);
   }
-  if (!staged.waiters.empty()) return staged.waiters.push_back(std::move(done));
+  if (!staged.waiters.empty() && staged.group == group) return staged.waiters.push_back(std::move(done));
+  if (!staged.waiters.empty()) {
+    // The running completion is that of an ancestor or a relative, and may give this group no claim.
+    return staged.waiters.push_back([=, this, done = std::move(done)](const Status& status) {
+      status.ok() ? CompleteBlob(group, blob, size, crc32c, done) : done(status);
+    });
+  }
   // Only a rename replaces an older file atomically.
   const bool needs_file = size < kMinPackedBlobSize || file_status.code() != StatusCode::kNotFound;
   if (!staged.writer && needs_file && !MoveToFile(key)) return done(MakeInodeError());
   staged.pieces = TakePieces(staged);
   if (!staged.writer) unwritten_bytes_ += size;
   staged.waiters.push_back(std::move(done));
-  if (is_replacement) return StartReplacement(key, storage->header.instance, staged);
+  if (is_replacement) return StartReplacement(key, blob_key.instance, staged);
   StartCompletion(key, staged);
 }
 
-void BlobStore::RegisterBlob(const StagedKey& key, uint64_t size) {
-  damaged_unused_blobs_.erase(key);
-  state_.Commit({.kind = OperationKind::kRegisterBlob, .group = key.first, .request = key.second, .blob_size = size});
+void BlobStore::RegisterBlob(const std::vector<GroupId>& groups, RequestId blob, uint64_t size) {
+  for (const GroupId group : groups) {
+    state_.Commit({.kind = OperationKind::kRegisterBlob, .group = group, .request = blob, .blob_size = size});
+    damaged_unused_blobs_.erase({state_.FindGroup(group)->blob_instance, blob});
+  }
   state_.journal->SealBatch();
 }
 
 // The registration comes last here. After a failure or a crash, the old copy is then neither deleted nor complete.
 void BlobStore::StartReplacement(const StagedKey& key, GroupInstance instance, const StagedBlob& staged) {
-  StoreBlob({instance, key.second}, staged, [this, key, instance, size = staged.size](const Status& status) {
-    const GroupStorage* group = state_.FindGroup(key.first, instance);
-    if (!status.ok() || group == nullptr || !FindDamagedSize(*group, key.second)) {
-      return FinishCompletion(key, instance, status);
-    }
-    RegisterBlob(key, size);
-    state_.journal->RunAfterSync(
-        [this, key, instance] { context_.Post([this, key, instance] { FinishCompletion(key, instance, {}); }); });
-  })();
+  StoreBlob({instance, key.second}, staged,
+            [this, key, instance, group = staged.group, size = staged.size](const Status& status) {
+              const std::vector<GroupId> claimants = ListClaimants(group, instance);
+              if (!status.ok() || claimants.empty() || !FindDamagedSize({instance, key.second})) {
+                return FinishCompletion(key, instance, status);
+              }
+              RegisterBlob(claimants, key.second, size);
+              state_.journal->RunAfterSync([this, key, instance] {
+                context_.Post([this, key, instance] { FinishCompletion(key, instance, {}); });
+              });
+            })();
 }
 
 // A start must find the blob's group, and must not take what the journal says about an earlier copy for this one.
-bool BlobStore::MayBeProvisional(const StagedKey& key) const {
-  const GroupStorage* group = state_.FindGroup(key.first);
+bool BlobStore::MayBeProvisional(GroupId group_id, RequestId blob) const {
+  const GroupStorage* group = state_.FindGroup(group_id);
   if (!context_.writes_commit_proofs || group == nullptr) return false;
-  const BlobKey blob_key{group->header.instance, key.second};
-  return blob_key.instance <= state_.journal->durable_sequence() && !group->unused_blobs.contains(key.second) &&
-         !state_.released_blobs.contains(blob_key) && !state_.forgotten_blobs.MayContain(blob_key);
+  const BlobKey key{group->blob_instance, blob};
+  return key.instance <= state_.journal->durable_sequence() && !state_.FindClaimedSize(key) &&
+         !state_.released_blobs.contains(key) && !state_.forgotten_blobs.MayContain(key);
 }
 
 // Unless the blob is provisional, it and the journal are synced in parallel, and count as one injected sync delay.
 void BlobStore::StartCompletion(const StagedKey& key, StagedBlob& staged) {
-  staged.is_provisional = !staged.writer && MayBeProvisional(key);
-  if (!staged.is_provisional) RegisterBlob(key, staged.size);
-  const GroupInstance instance = state_.FindGroup(key.first)->header.instance;
+  staged.is_provisional = !staged.writer && MayBeProvisional(staged.group, key.second);
+  const std::vector<GroupStorage*> leaves = state_.ListLeaves(staged.group);
+  if (!staged.is_provisional) {
+    RegisterBlob(
+        leaves.empty() ? std::vector{staged.group} : ListClaimants(staged.group, leaves.front()->blob_instance),
+        key.second, staged.size);
+  }
+  const GroupInstance instance = (leaves.empty() ? state_.FindGroup(staged.group) : leaves.front())->blob_instance;
   std::function<void()> allow_publication =
       StoreBlob({instance, key.second}, staged,
                 [this, key, instance](const Status& status) { FinishCompletion(key, instance, status); });
@@ -435,21 +480,25 @@ void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, S
   const BlobKey blob_key{instance, key.second};
   remover_.FinishUse(blob_key);
   HandleWriteError(status);
-  const GroupStorage* group = state_.FindGroup(key.first, instance);
-  if (group != nullptr && status.ok() && staged.is_provisional) {
-    RegisterBlob(key, staged.size);
+  const std::vector<GroupId> claimants = ListClaimants(staged.group, instance);
+  if (!claimants.empty() && status.ok() && staged.is_provisional) {
+    RegisterBlob(claimants, key.second, staged.size);
     QueueConfirmation(blob_key);
-    if (staged.is_released) state_.ReleaseUnusedBlob(key.first, key.second);
+    for (const GroupId group : claimants) {
+      if (staged.is_released) state_.ReleaseUnusedBlob(group, key.second);
+    }
   }
-  if (group == nullptr) {
+  if (claimants.empty()) {
     // Only this one: the group's other blobs must stay until its deletion is durable.
-    context_.remover.Submit([this, blob_key] { RemoveBlobs(context_, {&blob_key, 1}); });
+    if (!state_.FindClaimedSize(blob_key))
+      context_.remover.Submit([this, blob_key] { RemoveBlobs(context_, {&blob_key, 1}); });
     status = {StatusCode::kCancelled, "the blob's group was deleted"};
   } else if (!status.ok()) {
-    if (!FindDamagedSize(*group, key.second)) {
-      state_.Commit({.kind = OperationKind::kReleaseBlob, .group = key.first, .request = key.second});
-    }
-  } else if (!group->unused_blobs.contains(key.second)) {
+    for (const GroupId group : FindDamagedSize(blob_key) ? std::vector<GroupId>() : claimants)
+      state_.Commit({.kind = OperationKind::kReleaseBlob, .group = group, .request = key.second});
+  } else if (std::ranges::none_of(claimants, [&](GroupId group) {
+               return state_.FindGroup(group)->unused_blobs.contains(key.second);
+             })) {
     status = {StatusCode::kCancelled, "the blob was released while it was being completed"};
   }
   if (status.ok()) {
@@ -464,16 +513,16 @@ void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, S
 void BlobStore::ReadBlob(GroupId group_id, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
                          Verifier verifier, Store::ReadCallback done) {
   const GroupStorage* group = state_.FindGroup(group_id);
-  std::optional<uint64_t> size = group != nullptr ? FindDamagedSize(*group, blob) : std::nullopt;
+  std::optional<uint64_t> size = group != nullptr ? FindDamagedSize({group->blob_instance, blob}) : std::nullopt;
   const bool was_damaged = size.has_value();
-  const bool is_staged = !size && staged_blobs_.contains({group_id, blob});
+  const bool is_staged = !size && IsStaged(group_id, blob);
   const uint64_t staged_size = is_staged ? GetStagedSize(group_id, blob) : 0;
   if (verifier == Verifier::kReceiver && record == nullptr && offset < staged_size && length <= staged_size - offset) {
-    return ReadStagedBlob({group_id, blob}, offset, length, std::move(done));
+    return ReadStagedBlob(FindStagedKey(group_id, blob), offset, length, std::move(done));
   }
   // A past member is never rebuilt, so no record of its own may ever name the blob.
   if (record == nullptr && !size && state_.unknown_blobs.Contains(blob) && !HasCompleteBlob(group_id, blob) &&
-      (group == nullptr || !state_.released_blobs.contains({group->header.instance, blob}))) {
+      (group == nullptr || !state_.released_blobs.contains({group->blob_instance, blob}))) {
     return context_.RunInBackground(
         context_.blob_readers, [=, this] { return state_.unknown_blobs.ReadVerified(blob, offset, length); },
         std::move(done));
@@ -481,7 +530,7 @@ void BlobStore::ReadBlob(GroupId group_id, RequestId blob, const ObjectRecord* r
   if (group == nullptr || is_staged) {
     return done(Status(StatusCode::kNotFound, "the blob is not stored"));
   }
-  const BlobKey key{group->header.instance, blob};
+  const BlobKey key{group->blob_instance, blob};
   std::optional<std::string> record_key;
   if (record != nullptr) std::tie(size, record_key) = std::pair(record->size, record->key);
   if (const auto unused = group->unused_blobs.find(blob); unused != group->unused_blobs.end()) size = unused->second;
@@ -517,54 +566,56 @@ void BlobStore::ReadBlob(GroupId group_id, RequestId blob, const ObjectRecord* r
         if (opened && open_files_.size() < kMaxOpenFileCount) open_files_.emplace(key, std::move(opened));
         remover_.FinishUse(key);
         // Known damage may have been repaired during the read.
-        if (IsDamage(chunk.status()) && !was_damaged) {
-          if (GroupStorage* owner = state_.FindInstance(key.instance)) DiscardDamagedBlob(*owner, key.id, record_key);
-        }
+        if (IsDamage(chunk.status()) && !was_damaged) DiscardDamagedBlob(key, record_key);
         done(std::move(chunk));
       });
 }
 
-void BlobStore::DiscardDamagedBlob(GroupStorage& group, RequestId blob, std::optional<std::string> key) {
-  const GroupId id = group.header.id;
-  const BlobKey blob_key{group.header.instance, blob};
-  if (staged_blobs_.contains({id, blob})) return;  // A new copy is on its way.
-  if (group.unused_blobs.contains(blob)) {
-    damaged_unused_blobs_.insert({id, blob});
+void BlobStore::DiscardDamagedBlob(BlobKey blob, const std::optional<std::string>& key) {
+  const std::span<GroupStorage* const> groups = state_.ListRelatives(blob.instance);
+  // A new copy may be on its way.
+  if (std::ranges::any_of(groups, [&](const GroupStorage* group) { return IsStaged(group->header.id, blob.id); }))
+    return;
+  if (state_.FindClaimedSize(blob)) {
+    damaged_unused_blobs_.insert(blob);
     state_.has_kept_payloads = true;
-  } else if (!state_.released_blobs.contains(blob_key)) {
-    if (!key) {
-      group.records.Scan({.limit = SIZE_MAX}, [&](const RecordView& record) {
-        if (record.blob == blob) key = record.key;
-        return !key;
+    return;
+  }
+  for (GroupStorage* group : groups) {
+    if (state_.released_blobs.contains(blob)) return;
+    std::optional<std::string> user_key = key;
+    if (!user_key) {
+      group->records.Scan({.limit = SIZE_MAX}, [&](const RecordView& record) {
+        if (record.blob == blob.id) user_key = record.key;
+        return !user_key;
       });
     }
-    const CachedRecord* record = key ? group.records.Find(*key) : nullptr;
-    if (record != nullptr && record->Parse().blob == blob) state_.MarkMissing(id, *key, record->Parse().position, 0);
+    const CachedRecord* record = user_key ? group->records.Find(*user_key) : nullptr;
+    if (record != nullptr && record->Parse().blob == blob.id)
+      state_.MarkMissing(group->header.id, *user_key, record->Parse().position, 0);
   }
 }
 
 std::vector<BlobStore::DamagedBlob> BlobStore::ListDamagedBlobs() const {
   std::vector<DamagedBlob> blobs;
-  for (const auto& [id, blob] : damaged_unused_blobs_) {
-    const GroupStorage* group = state_.FindGroup(id);
-    const std::optional<uint64_t> size = group != nullptr ? FindDamagedSize(*group, blob) : std::nullopt;
-    if (size) blobs.push_back({id, {group->header.instance, blob}, *size});
+  for (const BlobKey& key : damaged_unused_blobs_) {
+    if (const std::optional<uint64_t> size = FindDamagedSize(key)) blobs.push_back({key, *size});
   }
-  const GroupStorage* group = nullptr;
   for (const auto& [key, blob] : state_.released_blobs) {
-    if (!blob.is_kept) continue;
-    if (group == nullptr || group->header.instance != key.instance) group = state_.FindInstance(key.instance);
-    if (group != nullptr) blobs.push_back({group->header.id, key, blob.size});
+    if (blob.is_kept && !state_.ListRelatives(key.instance).empty()) blobs.push_back({key, blob.size});
   }
   return blobs;
 }
 
+// Any of the relatives may have the record that needs it.
 void BlobStore::RestoreBlob(const DamagedBlob& blob) {
-  const StagedKey key{blob.group, blob.key.id};
-  const GroupStorage* group = state_.FindGroup(blob.group, blob.key.instance);
-  if (group == nullptr || !FindDamagedSize(*group, key.second)) return;
-  DropStagedBlob(key);
-  if (!staged_blobs_.contains(key)) RegisterBlob(key, blob.size);
+  if (!FindDamagedSize(blob.key)) return;
+  std::vector<GroupId> groups;
+  for (const GroupStorage* group : state_.ListRelatives(blob.key.instance)) {
+    DropStagedBlob(FindStagedKey(groups.emplace_back(group->header.id), blob.key.id));
+    if (IsStaged(group->header.id, blob.key.id)) return;
+  }
+  RegisterBlob(groups, blob.key.id, blob.size);
 }
 
 // As in a completion, the registration is durable first. The blob counts as damaged until the PayloadRestorer has
@@ -577,10 +628,10 @@ void BlobStore::AdoptUnknownBlob(GroupId group_id, const ObjectRecord& record) {
   const CachedRecord* current = state_.FindRecord(group_id, record.key);
   if (current == nullptr || !current->missing || current->Parse().blob != blob) return;
   const GroupStorage& group = *state_.FindGroup(group_id);
-  const BlobKey key{group.header.instance, blob};
-  if (group.unused_blobs.contains(blob) || state_.released_blobs.contains(key)) return;
-  RegisterBlob({group_id, blob}, size);
-  damaged_unused_blobs_.insert({group_id, blob});
+  const BlobKey key{group.blob_instance, blob};
+  if (state_.FindClaimedSize(key) || state_.released_blobs.contains(key)) return;
+  RegisterBlob({group_id}, blob, size);
+  damaged_unused_blobs_.insert(key);
   remover_.StartUse(key);
   state_.adopted_blob_bytes += size;
   state_.journal->RunAfterSync([this, key, size] {
@@ -607,9 +658,11 @@ void BlobStore::LoadProvisionalBlobs() { recovered_blobs_ = context_.packs->List
 void BlobStore::RegisterRecoveredBlobs() {
   if (state_.sequence == state_.journal->initial_sequence()) return;
   for (const BlobKey& key : std::exchange(recovered_blobs_, {})) {
-    const GroupStorage* group = state_.FindInstance(key.instance);
-    if (group == nullptr || state_.released_blobs.contains(key)) continue;
-    if (const auto unused = group->unused_blobs.find(key.id); unused != group->unused_blobs.end()) {
+    const std::span<GroupStorage* const> groups = state_.ListRelatives(key.instance);
+    if (groups.empty() || state_.released_blobs.contains(key)) continue;
+    for (const GroupStorage* group : groups) {
+      const auto unused = group->unused_blobs.find(key.id);
+      if (unused == group->unused_blobs.end()) continue;
       state_.Commit({.kind = OperationKind::kRegisterBlob,
                      .group = group->header.id,
                      .request = key.id,
@@ -670,10 +723,12 @@ TimePoint BlobStore::ExpireStagedBlobs(TimePoint now) {
 }
 
 uint64_t BlobStore::CountStoredBytes() const {
-  uint64_t bytes = remover_.released_bytes() + remover_.unclaimed_bytes();
+  uint64_t bytes = remover_.released_bytes() + remover_.unclaimed_bytes() + state_.CountUsedBlobBytes();
+  std::set<BlobKey> shared_blobs;
   for (const auto& [id, group] : state_.groups) {
-    bytes += group->records.counts().blob_bytes;
-    for (const auto& [blob, size] : group->unused_blobs) bytes += size;
+    const bool has_relatives = group->blob_instance != group->header.instance;
+    for (const auto& [blob, size] : group->unused_blobs)
+      bytes += !has_relatives || shared_blobs.insert({group->blob_instance, blob}).second ? size : 0;
   }
   for (const auto& [key, blob] : staged_blobs_) bytes += blob.waiters.empty() ? blob.size : 0;
   return bytes;

@@ -31,7 +31,6 @@ class BlobStore {
   enum class Verifier : uint8_t { kStore, kReceiver };
 
   struct DamagedBlob {
-    GroupId group = 0;
     BlobKey key;
     uint64_t size = 0;
   };
@@ -47,8 +46,8 @@ class BlobStore {
   void ReadBlob(GroupId group, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
                 Verifier verifier, Store::ReadCallback done);
 
-  // Makes the blob incomplete and its record missing. Without `key` it must search the group for the record.
-  void DiscardDamagedBlob(GroupStorage& group, RequestId blob, std::optional<std::string> key);
+  // Makes the blob incomplete and its record missing. Without `key` it must search the groups for the record.
+  void DiscardDamagedBlob(BlobKey blob, const std::optional<std::string>& key);
   std::vector<DamagedBlob> ListDamagedBlobs() const;
   // Makes `blob`, whose whole file was verified, complete and unused, if it is still needed.
   void RestoreBlob(const DamagedBlob& blob);
@@ -88,6 +87,7 @@ class BlobStore {
     std::vector<std::function<void()>> deferred_completions;
   };
   struct StagedBlob {
+    GroupId group = 0;  // Of the latest call before its completion. After a fork, all descendants have a claim.
     std::shared_ptr<BlobFileWriter> writer;     // Null while it is in memory. Used by its tasks in `blob_writers`.
     std::vector<Bytes> pieces;                  // While it is in memory.
     std::vector<StatusCallback> piece_waiters;  // Of StageChunk.
@@ -100,10 +100,17 @@ class BlobStore {
     bool is_released = false;                    // Since that completion started.
     std::shared_ptr<Verification> verification;  // Null unless it is running.
   };
+  // The group that has started it, which may have been forked since.
   using StagedKey = std::pair<GroupId, RequestId>;
 
+  // Returns the key under which `group` or an ancestor has staged `blob`, or else a new one.
+  StagedKey FindStagedKey(GroupId group, RequestId blob) const;
+  bool IsStaged(GroupId group, RequestId blob) const { return staged_blobs_.contains(FindStagedKey(group, blob)); }
+  // Returns those of the relatives with `blob_instance` that are `group` or descend from it.
+  std::vector<GroupId> ListClaimants(GroupId group, GroupInstance blob_instance) const;
+
   std::optional<uint64_t> FindCompleteSize(GroupId group, RequestId blob) const;
-  StagedBlob& GetOrCreateStagedBlob(const StagedKey& key);
+  StagedBlob& GetOrCreateStagedBlob(const StagedKey& key, GroupId group);
   // Answers the `piece_waiters`, unless the blob is being completed: they then bound the memory that it holds.
   void AnswerPieceWaiters(const StagedKey& key);
   // Writes the `pieces` to a file, which also takes all later chunks. Returns false if it had to drop the blob.
@@ -119,7 +126,7 @@ class BlobStore {
   void HandleWriteError(const Status& status);
   // Leaves a blob that is being completed to FinishCompletion.
   void DropStagedBlob(const StagedKey& key);
-  bool MayBeProvisional(const StagedKey& key) const;
+  bool MayBeProvisional(GroupId group, RequestId blob) const;
   void StartCompletion(const StagedKey& key, StagedBlob& staged);
   // Completes a new copy of a damaged blob.
   void StartReplacement(const StagedKey& key, GroupInstance instance, const StagedBlob& staged);
@@ -127,8 +134,8 @@ class BlobStore {
   // `key`, and calls `done`.
   std::function<void()> StoreBlob(BlobKey key, const StagedBlob& staged, StatusCallback done);
   // Returns the size of the blob if the store keeps a damaged file of it.
-  std::optional<uint64_t> FindDamagedSize(const GroupStorage& group, RequestId blob) const;
-  void RegisterBlob(const StagedKey& key, uint64_t size);
+  std::optional<uint64_t> FindDamagedSize(BlobKey blob) const;
+  void RegisterBlob(const std::vector<GroupId>& groups, RequestId blob, uint64_t size);
   void FinishCompletion(const StagedKey& key, GroupInstance instance, Status status);
   // Gives the staged file its final name. Runs in `blob_writers`.
   Status PublishFile(const std::filesystem::path& staged_path, BlobKey key);
@@ -144,7 +151,7 @@ class BlobStore {
   PackWriter pack_writer_{context_};
   BlobRemover remover_{state_, space_, [this](BlobKey key) { open_files_.erase(key); }};
   std::map<StagedKey, StagedBlob> staged_blobs_;
-  std::set<StagedKey> damaged_unused_blobs_;  // A start forgets this, and a later read finds the damage again.
+  std::set<BlobKey> damaged_unused_blobs_;  // A start forgets this, and a later read finds the damage again.
   std::deque<std::pair<Sequence, BlobKey>> provisional_blobs_;  // With the sequences of their registrations.
   std::vector<BlobKey> recovered_blobs_;                        // Those that the start found.
   bool is_confirming_ = false;

@@ -12,6 +12,7 @@
 #include "store/files/identity_file.h"
 #include "store/index/index_manifest.h"
 #include "store/journal/sync_tracker.h"
+#include "support/store/fork_fixture.h"
 #include "support/store/random_workload.h"
 
 namespace kaskade {
@@ -186,7 +187,7 @@ class CrashingFileSystem : public FileSystem {
   std::vector<CrashImage> images_;
 };
 
-class CrashFixture : public StoreFixture {
+class CrashFixture : public ForkFixture {
  protected:
   void UseCrashingFileSystem(uint64_t seed) {
     options_.file_system = file_system_ = std::make_shared<CrashingFileSystem>(options_.directory, seed);
@@ -197,6 +198,7 @@ class CrashFixture : public StoreFixture {
     Reopen();
     store_id_ = store_->GetIdentity().store_id;
     RandomWorkload workload(store_, seed);
+    if (has_forks_) workload.EnableForks(25);
     states_ = {workload.DescribeModel()};
     for (size_t step = 1; step <= 700 || file_system_->reuse_count < 5; ++step) {
       ASSERT_LT(step, 5000) << "the journal does not reuse segments";
@@ -231,10 +233,31 @@ class CrashFixture : public StoreFixture {
     return {};
   }
 
+  // Whether `state` is `expected` with further claims on packed blobs, which a start gives to all relatives.
+  bool HasAllButPackedBlobs(const std::string& state, const std::string& expected) const {
+    const auto is_packed_blob = [&](std::string_view line) {
+      return std::ranges::any_of(packed_blob_lines_, [&](const auto& item) {
+        return line.ends_with(std::string_view(item.second).substr(item.second.find(':')));
+      });
+    };
+    std::string_view rest = expected;
+    for (std::string_view lines = state; !lines.empty();) {
+      const std::string_view line = lines.substr(0, lines.find('\n') + 1);
+      lines.remove_prefix(line.size());
+      if (rest.starts_with(line)) {
+        rest.remove_prefix(line.size());
+      } else if (!is_packed_blob(line)) {
+        return false;
+      }
+    }
+    return rest.empty();
+  }
+
   // A packed blob becomes durable without a sync of the journal, so those of later steps may be there too.
   bool IsStateAllowed(std::string state, size_t durable_step) const {
     for (size_t step = states_.size(); step-- > durable_step;) {
-      if (state == states_[step]) return true;
+      if (has_forks_ ? HasAllButPackedBlobs(state, states_[step]) : state == states_[step]) return true;
+      if (has_forks_) continue;
       const auto blob = packed_blob_lines_.find(step);
       const size_t position = blob != packed_blob_lines_.end() ? state.find(blob->second) : std::string::npos;
       if (position != std::string::npos) state.erase(position, blob->second.size());
@@ -264,6 +287,7 @@ class CrashFixture : public StoreFixture {
   }
 
   std::shared_ptr<CrashingFileSystem> file_system_;
+  bool has_forks_ = false;
   uint64_t store_id_ = 0;
   std::vector<std::string> states_;
   std::map<size_t, std::string> packed_blob_lines_;  // By step.
@@ -277,13 +301,16 @@ TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
   UseCrashingFileSystem(seed);
   if (GetParam() % 2 == 1) options_.prewrite_bytes = 3 << 10;
   options_.segment_bytes = 4 << 10;
-  if (GetParam() == 2) UseFrequentSorts();
+  has_forks_ = GetParam() >= 3;
+  options_.separation_records = 6;
+  if (GetParam() % 3 == 2) UseFrequentSorts();
   RunWorkload(seed);
-  EXPECT_EQ(HasSortedSegment(), GetParam() == 2);
+  EXPECT_EQ(HasSortedSegment(), GetParam() % 3 == 2);
   EXPECT_TRUE(RecoverImages());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CrashTest, testing::Values(0, 1, 2));
+INSTANTIATE_TEST_SUITE_P(Forks, CrashTest, testing::Values(3, 5));
 
 // Shows that CrashTest would notice a missing sync of the index.
 class OmittedSyncTest : public CrashFixture, public testing::WithParamInterface<const char*> {};
@@ -451,6 +478,44 @@ TEST_P(AgedStoreTest, OpensWholeAfterAPowerLossAtEachStepOfItsFirstStart) {
   Reopen();
   EXPECT_EQ(DescribeStore(*store_), states_[0]);
   EXPECT_EQ(VerifyPayloads(store_), 0);
+  EXPECT_TRUE(RecoverImages());
+}
+
+// The sample's keys ignore the ranges, so each child keeps only those of its parent's records that are in its range.
+TEST_P(AgedStoreTest, ForksAndSeparatesWithAPowerLossAtEachStep) {
+  const fs::path sample = fs::path(KASKADE_AGED_STORES_DIRECTORY) / GetParam();
+  fs::copy(sample, options_.directory, fs::copy_options::recursive);
+  options_.separation_records = 10;
+  Reopen();
+  store_id_ = store_->GetIdentity().store_id;
+  std::map<GroupId, std::vector<ObjectRecord>> expected_puts;
+  for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
+    for (const ObjectRecord& record : store_->ScanByKey(group, "", "", SIZE_MAX)) {
+      const GroupId child = kWorkloadTree.GetGroupAtDepth(GetKeyHash(record.key), 1);
+      if (kWorkloadTree.GetParent(child) == group) expected_puts[child].push_back(record);
+    }
+  }
+  store_.Close();
+  states_ = {*ReadFile(sample.string() + ".txt", 1 << 20)};
+  const fs::path directory = std::exchange(options_.directory, root_ / "copy");
+  fs::copy(directory, options_.directory, fs::copy_options::recursive);
+  for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
+    Reopen();
+    store_->ForkGroup(group, kWorkloadTree);
+    Reopen();
+    states_.push_back(DescribeStore(*store_));
+  }
+  store_.Close();
+  options_.directory = directory;
+  UseCrashingFileSystem(GTEST_FLAG_GET(random_seed));
+  Reopen();
+  for (GroupId group = 0; group < kWorkloadGroupCount; ++group) store_->ForkGroup(group, kWorkloadTree);
+  store_.Sync();
+  file_system_->durable_step = kWorkloadGroupCount;
+  ASSERT_TRUE(WaitForSeparation());
+  ASSERT_GE(expected_puts.size(), 4);
+  for (const auto& [child, puts] : expected_puts) EXPECT_EQ(store_->ScanByKey(child, "", "", SIZE_MAX), puts);
+  EXPECT_EQ(ReadFormatVersion(), kCommitProofFormatVersion);
   EXPECT_TRUE(RecoverImages());
 }
 

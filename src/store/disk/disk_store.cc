@@ -55,6 +55,7 @@ class JournaledStore final : public DiskStore {
 
   Status Recover() {
     previous_boot_nonce_ = GetBootNonce();
+    is_tree_saved_ = state_.tree.root_count != 0;
     Result<std::vector<StoredGroup>> groups = RecoverStore(state_);
     if (!groups.ok()) return groups.status();
     recovered_groups_ = std::move(*groups);
@@ -129,6 +130,18 @@ class JournaledStore final : public DiskStore {
         [this](const Status& status) {
           is_raising_format_ = false;
           if (status.ok()) context_.writes_commit_proofs = true;
+          if (status.code() != StatusCode::kNoSpace) context_.RequireOk(status);
+        });
+  }
+
+  void SetGroupTree(GroupTree tree) override {
+    if (state_.tree.root_count == 0) state_.tree = tree;
+    if (std::exchange(is_tree_saved_, true)) return;
+    context_.RunInBackground(
+        context_.maintenance,
+        [this, count = state_.tree.root_count] { return context_.identity->SetRootGroupCount(count); },
+        [this](const Status& status) {
+          is_tree_saved_ = status.ok();
           if (status.code() != StatusCode::kNoSpace) context_.RequireOk(status);
         });
   }
@@ -252,8 +265,15 @@ class JournaledStore final : public DiskStore {
     Commit({.kind = OperationKind::kSetTailRecord, .group = group, .data = EncodeRecord(entry.record)}, *entry.payload);
   }
 
-  // No map has a split until this store can fork.
-  void ForkGroup(GroupId /*parent*/, GroupTree /*tree*/) override { KASKADE_CHECK(false); }
+  void ForkGroup(GroupId parent, GroupTree tree) override {
+    RequireCommitProofs();
+    SetGroupTree(tree);
+    KASKADE_CHECK(tree == state_.tree && tree.CanSplit(parent));
+    const GroupStorage* group = state_.FindGroup(parent);
+    const GroupInstance instance = group != nullptr ? group->header.instance : 0;
+    Commit({.kind = OperationKind::kFork, .group = parent, .root_count = tree.root_count});
+    scrubber_.HandleFork(instance, parent);
+  }
 
   void DeleteGroup(GroupId group) override {
     blobs_.DropStagedBlobs(group);
@@ -467,7 +487,7 @@ class JournaledStore final : public DiskStore {
     state_.Commit(std::move(operation), payload);
   }
 
-  // Side records need that format. Only a new store can get one before EnableCommitProofs has finished.
+  // Side records and forks need that format. Only a new store can get one before EnableCommitProofs has finished.
   void RequireCommitProofs() {
     if (context_.writes_commit_proofs) return;
     context_.RequireOk(context_.identity->RaiseFormatVersion(kCommitProofFormatVersion));
@@ -505,6 +525,7 @@ class JournaledStore final : public DiskStore {
   FlushSchedule flush_;
   bool has_sync_request_ = false;
   bool is_raising_format_ = false;
+  bool is_tree_saved_ = false;  // Or it is being saved.
   bool is_aging_ = false;
   StoreIdentity identity_;
   uint64_t previous_boot_nonce_ = 0;

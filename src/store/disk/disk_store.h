@@ -53,6 +53,7 @@ struct DiskStoreOptions {
   uint64_t index_file_bytes = 0;                    // 0 derives the size of index files from the reserve.
   uint64_t checkpoint_bytes = uint64_t{256} << 20;  // Bounds the journal bytes that a restart replays.
   uint64_t checkpoint_records = 100'000;            // Bounds the changed records that only memory and the journal hold.
+  uint64_t separation_records = 50'000;  // Those that a checkpoint moves to the children of a fork; 0 moves none.
   uint64_t tolerated_garbage_bytes = uint64_t{16} << 20;  // Or as much as is live, unless space is short.
   // Zeros that a slowly growing journal keeps ahead of its end, for faster syncs. Unset means 256 KiB, or 0 on tmpfs.
   std::optional<uint64_t> prewrite_bytes;

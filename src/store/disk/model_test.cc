@@ -1,11 +1,31 @@
 // Compares the disk store with the reference model under random operations and clean restarts.
 
+#include "store/reserved_groups.h"
+#include "support/store/fork_fixture.h"
 #include "support/store/random_workload.h"
 
 namespace kaskade {
 namespace {
 
-class ModelTest : public StoreFixture, public testing::WithParamInterface<uint64_t> {};
+class ModelTest : public ForkFixture, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static bool HasForks() { return GetParam() >= 10; }
+
+  // After the separation, each group's saved counts must be those of its records.
+  void ExpectExactCounts(RandomWorkload& workload) {
+    EXPECT_TRUE(WaitForSeparation());
+    for (const SavedGroup& saved : WriteCheckpoint().groups) {
+      if (!IsPlacementGroup(saved.header.id)) continue;
+      RecordCounts expected{.max_index = saved.counts.max_index};
+      for (const auto& [key, object] : workload.GetModelImage().groups.at(saved.header.id).objects) {
+        const std::string encoded = Encode(object.stored.record);
+        expected.Add(*CachedRecord::Create(RecordView::ParseTrusted(encoded), object.stored.missing, 0), 1);
+      }
+      EXPECT_EQ(Encode(saved.counts), Encode(expected)) << "group " << saved.header.id;
+      EXPECT_EQ(store_->GetMissingCount(saved.header.id), expected.missing_count);
+    }
+  }
+};
 
 TEST_P(ModelTest, MatchesReferenceModel) {
   const uint64_t seed = GetParam() + 1000 * GTEST_FLAG_GET(random_seed);
@@ -14,11 +34,14 @@ TEST_P(ModelTest, MatchesReferenceModel) {
   if (seed % 4 == 2) options_.checkpoint_records = 300;
   if (seed % 4 == 3) UseParentDirectory(testing::TempDir());  // A file system on which reads may wait.
   options_.compresses_index = seed % 8 >= 4;
-  if (GetParam() >= 8) UseFrequentSorts();
-  if (GetParam() >= 8) UseParentDirectory(testing::TempDir());
+  const bool sorts = GetParam() % 10 >= 8;
+  if (sorts) UseFrequentSorts();
+  if (sorts) UseParentDirectory(testing::TempDir());
+  options_.separation_records = seed % 3 == 0 ? 20 : 1;
   Reopen();
   const uint64_t store_id = store_->GetIdentity().store_id;
   RandomWorkload workload(store_, seed);
+  if (HasForks()) workload.EnableForks(seed % 5 == 0 ? 15 : 60);
   for (int step = 0; step < 6000 && !HasFailure(); ++step) {
     workload.Mutate();
     if (workload.Draw(4) == 0) workload.CompareQueries();
@@ -33,10 +56,17 @@ TEST_P(ModelTest, MatchesReferenceModel) {
     ASSERT_EQ(VerifyPayloads(store_), 0);
   }
   EXPECT_EQ(store_->GetIdentity().store_id, store_id);
-  EXPECT_EQ(HasSortedSegment(), GetParam() >= 8);
+  EXPECT_EQ(HasSortedSegment(), sorts);
+  if (!HasForks() || HasFailure()) return;
+  EXPECT_GE(workload.fork_count(), 5);
+  ExpectExactCounts(workload);
+  EXPECT_EQ(VerifyPayloads(store_), 0);
+  for (const GroupId group : workload.groups()) workload.DeleteGroup(group);
+  ExpectNoPayloads();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range<uint64_t>(0, 10));
+INSTANTIATE_TEST_SUITE_P(Forks, ModelTest, testing::Range<uint64_t>(10, 20));
 
 }  // namespace
 }  // namespace kaskade

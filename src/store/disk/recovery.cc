@@ -64,6 +64,7 @@ class Recovery {
     context_.DelaySync();
     state_.journal = std::make_unique<JournalWriter>(context_, *mark_file, end_, state_.sequence);
     for (const auto& [id, group] : state_.groups) CollectResults(*group, results_[id]);
+    index_.result_chunks.clear();
     if (needs_salvage) KASKADE_RETURN_IF_ERROR(CommitSalvage());
     if (context_.identity->GetRecord().index_damaged)
       KASKADE_RETURN_IF_ERROR(context_.identity->SetIndexDamaged(false));
@@ -257,8 +258,10 @@ class Recovery {
 
   void CollectResults(const GroupStorage& group, std::vector<RequestResult>& results) {
     for (const ResultChunk& chunk : group.header.result_chunks) {
-      std::ranges::copy_if(std::exchange(index_.result_chunks.at({group.header.instance, chunk.id}), {}),
-                           std::back_inserter(results),
+      const auto inherited = group.inherited_result_chunks.find(chunk.id);
+      const GroupInstance holder =
+          inherited != group.inherited_result_chunks.end() ? inherited->second : group.header.instance;
+      std::ranges::copy_if(index_.result_chunks.at({holder, chunk.id}), std::back_inserter(results),
                            [&](const RequestResult& result) { return result.position.index > chunk.trimmed_through; });
     }
     results.insert(results.end(), group.new_results.begin(), group.new_results.end());
@@ -270,10 +273,7 @@ class Recovery {
     stored.snapshot.results = std::move(results_[header.id]);
     for (const TailEntry& tail_entry : group.tail) {
       const RecordView record = tail_entry.record->Parse();
-      LogEntry entry{record.ToRecord(), tail_entry.request, tail_entry.issued_unix_us, tail_entry.result};
-      if (!tail_entry.side_records.empty()) entry.side_records.emplace();
-      for (const RecordPointer& side_record : tail_entry.side_records)
-        entry.side_records->push_back(side_record->Parse().ToRecord());
+      LogEntry entry = tail_entry.ToLogEntry();
       const bool was_missing = tail_entry.record->missing;
       if (entry.record.HasInlinePayload() && (!was_missing || tail_entry.record->location != 0)) {
         const Result<Bytes> payload = ReadInlinePayload(layout_, tail_entry.record->location, record);

@@ -36,7 +36,7 @@ void TrimResults(GroupStorage& group, LogIndex through_index) {
   std::erase_if(group.header.result_chunks, [&](ResultChunk& chunk) {
     chunk.trimmed_through = std::max(chunk.trimmed_through, through_index);
     if (chunk.last_index > through_index) return false;
-    group.dropped_result_chunks.push_back(chunk.id);
+    if (group.inherited_result_chunks.erase(chunk.id) == 0) group.dropped_result_chunks.push_back(chunk.id);
     return true;
   });
   std::deque<RequestResult>& results = group.new_results;
@@ -63,6 +63,13 @@ bool MayMissingRecordUseBlob(GroupStorage& group, std::string_view key, RequestI
 
 }  // namespace
 
+LogEntry TailEntry::ToLogEntry() const {
+  LogEntry entry{record->Parse().ToRecord(), request, issued_unix_us, result};
+  if (!side_records.empty()) entry.side_records.emplace();
+  for (const RecordPointer& side_record : side_records) entry.side_records->push_back(side_record->Parse().ToRecord());
+  return entry;
+}
+
 CachedRecord* GroupStorage::FindTailRecord(LogIndex index) const {
   const LogIndex applied_index = header.snapshot.applied.index;
   return index > applied_index && index - applied_index <= tail.size() ? tail[index - applied_index - 1].record.get()
@@ -78,7 +85,10 @@ UnclaimedPayload* GroupStorage::FindUnclaimedPayload(LogIndex index, Location lo
 }
 
 StoreState::StoreState(StoreContext& store_context)
-    : context(store_context), index(store_context), segments(store_context.layout) {}
+    : context(store_context), index(store_context), segments(store_context.layout) {
+  if (const IdentityRecord identity = context.identity->GetRecord(); identity.root_group_count)
+    tree.root_count = *identity.root_group_count;
+}
 
 void StoreState::LoadCheckpoint(const Checkpoint& checkpoint) {
   sequence = checkpoint_sequence = checkpoint.sequence;
@@ -92,15 +102,26 @@ void StoreState::LoadCheckpoint(const Checkpoint& checkpoint) {
   for (const SavedBlob& blob : checkpoint.released_blobs) {
     released_blobs[newly_released_blobs.emplace_back(BlobKey{blob.instance, blob.id})] = {blob.size};
   }
+  if (checkpoint.forks) {
+    tree = checkpoint.forks->tree;
+    for (const RetiredInstance& retired : checkpoint.forks->retired_instances)
+      retired_instances[retired.instance] = retired;
+  }
   for (const SavedGroup& saved : checkpoint.groups) {
-    auto group = std::make_unique<GroupStorage>(index, totals, saved.header, saved.counts, saved.counts.max_index == 0);
+    const SavedInheritance inheritance =
+        saved.inheritance ? *saved.inheritance : SavedInheritance{saved.header.instance};
+    const HashRange range = inheritance.sources.empty() ? HashRange() : tree.GetRange(saved.header.id);
+    auto group = std::make_unique<GroupStorage>(
+        std::make_shared<GroupIndex>(index, saved.header.instance, inheritance.sources, range), totals, saved.header,
+        saved.counts);
+    group->blob_instance = inheritance.blob_instance;
     for (const SavedTailEntry& entry : saved.tail) {
       group->tail.push_back(
           {CachedRecord::Create(RecordView::ParseTrusted(entry.record), entry.missing, entry.location), entry.request,
            entry.issued_unix_us, entry.result, CreateSideRecords(entry.side_records)});
     }
     for (const SavedBlob& blob : saved.unused_blobs) group->unused_blobs[blob.id] = blob.size;
-    groups[saved.header.id] = std::move(group);
+    UpdateSources(AddGroup(std::move(group)));
   }
 }
 
@@ -111,6 +132,9 @@ Status StoreState::CountBootOnce() {
 void StoreState::Commit(JournalOperation operation, const Bytes& payload) {
   // Otherwise repeated starts could raise the sequence of a rolled-back store to that of a proof (rule O).
   if (!is_boot_counted) context.RequireOk(CountBootOnce());
+  // Garbage collection would look for the payloads of the descendants in the new group, and free them.
+  KASKADE_CHECK(tree.root_count == 0 || groups.contains(operation.group) ||
+                (ListLeaves(operation.group).empty() && FindAncestor(operation.group) == nullptr));
   journal->Add(operation, payload);
   segments.Extend(journal->end());
   Execute(operation);
@@ -168,12 +192,15 @@ void StoreState::Execute(const JournalOperation& operation) {
       return;
     case OperationKind::kDeleteGroup:
       return DeleteGroup(group);
+    case OperationKind::kFork:
+      tree = {operation.root_count};
+      return ForkGroup(group);
     case OperationKind::kTruncateTail:
       return TruncateTail(group, operation.index);
     case OperationKind::kRegisterBlob:
-      released_blobs.erase({group.header.instance, operation.request});
+      released_blobs.erase({group.blob_instance, operation.request});
       group.unused_blobs[operation.request] = operation.blob_size;
-      if (!journal) replayed_registrations.insert({group.header.instance, operation.request});
+      if (!journal) replayed_registrations.insert({group.blob_instance, operation.request});
       return;
     case OperationKind::kReleaseBlob:
       return ReleaseBlob(group, operation.request, operation.blob_size);
@@ -209,9 +236,9 @@ const CachedRecord* StoreState::FindRecord(GroupId id, std::string_view key) con
 }
 
 bool StoreState::IsPayloadLive(const JournalOperation& operation) const {
-  GroupStorage* group = FindGroup(operation.group);
-  if (group == nullptr) return false;
   const RecordView view = operation.GetPayloadRecord();
+  GroupStorage* group = FindOwner(operation.group, view.key);
+  if (group == nullptr) return false;
   const CachedRecord* entry = group->FindTailRecord(view.position.index);
   if (entry != nullptr && entry->location == operation.location) return true;
   if (group->FindUnclaimedPayload(view.position.index, operation.location) != nullptr) return true;
@@ -220,10 +247,24 @@ bool StoreState::IsPayloadLive(const JournalOperation& operation) const {
 }
 
 GroupStorage& StoreState::GetOrCreateGroup(GroupId id) {
-  std::unique_ptr<GroupStorage>& group = groups[id];
-  if (!group)
-    group = std::make_unique<GroupStorage>(index, totals, CheckpointedGroup{id, sequence}, RecordCounts(), true);
-  return *group;
+  if (GroupStorage* group = FindGroup(id)) return *group;
+  return AddGroup(std::make_unique<GroupStorage>(std::make_shared<GroupIndex>(index, sequence), totals,
+                                                 CheckpointedGroup{id, sequence}, RecordCounts()));
+}
+
+GroupStorage& StoreState::AddGroup(std::unique_ptr<GroupStorage> group) {
+  GroupStorage& added = *relatives_[group->blob_instance].emplace_back(group.get());
+  KASKADE_CHECK(groups.try_emplace(added.header.id, std::move(group)).second);
+  return added;
+}
+
+void StoreState::RemoveGroup(GroupStorage& group) {
+  std::erase(relatives_.at(group.blob_instance), &group);
+  if (relatives_.at(group.blob_instance).empty()) relatives_.erase(group.blob_instance);
+  context.has_background_event = true;
+  // Freeing touches every record, which takes milliseconds.
+  context.maintenance.Submit([records = group.records.TakeCachedRecords()] {});
+  groups.erase(GroupId{group.header.id});
 }
 
 RecordPointer StoreState::CreateRecord(GroupStorage& group, const JournalOperation& operation) {
@@ -266,7 +307,7 @@ void StoreState::ApplyFirstEntry(GroupStorage& group, const JournalOperation& op
   const std::optional<RequestId> blob = record.kind == EntryKind::kRefusal ? entry.request : record.blob;
   if (!blob) return;
   // Only SetRecord releases a kept blob.
-  const auto released = released_blobs.find({group.header.instance, *blob});
+  const auto released = released_blobs.find({group.blob_instance, *blob});
   if (released != released_blobs.end() && released->second.is_kept) return;
   if (!MayMissingRecordUseBlob(group, record.key, *blob)) ReleaseBlob(group, *blob, std::nullopt);
 }
@@ -280,17 +321,25 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
     group.lowest_new_tombstone = std::min(group.lowest_new_tombstone, current.index);
   }
   const std::optional<RequestId> blob = current.has_blob ? current.Parse().blob : std::nullopt;
-  if (blob && !current.missing && group.unused_blobs.erase(*blob) == 0) {
+  size_t claim_count = 0;
+  if (blob && !current.missing) {
+    for (GroupStorage* relative : ListRelatives(group.blob_instance))
+      claim_count += relative->unused_blobs.erase(*blob);
+  }
+  if (blob && !current.missing && claim_count == 0) {
     // The journal may be that of an earlier build, whose refusals released no blob that needed a search.
-    const auto released = released_blobs.find({group.header.instance, *blob});
+    const auto released = released_blobs.find({group.blob_instance, *blob});
     if (released != released_blobs.end() && released->second.needs_search) released_blobs.erase(released);
   }
   if (blob && current.missing && group.IsDamaged()) {
     // The rebuild may have erased a truncated entry of the same request, which shares the blob.
-    const auto released = released_blobs.find({group.header.instance, *blob});
+    const auto released = released_blobs.find({group.blob_instance, *blob});
     if (released != released_blobs.end() && !released->second.removing) {
       has_kept_payloads = released->second.is_kept = true;
     }
+    // Or it has given up its claim on that blob, and only a relative has one.
+    const std::optional<uint64_t> size = FindClaimedSize({group.blob_instance, *blob});
+    if (size) has_kept_payloads |= group.unused_blobs.try_emplace(*blob, *size).second;
   }
   has_kept_payloads |= current.missing && current.location != 0;
   if (!previous) return;
@@ -300,7 +349,8 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   const bool payload_lost = current.missing && !previous->missing;
   if (old.blob && (old.blob != blob || payload_lost)) {
     ReleaseBlob(group, *old.blob, previous->missing ? std::nullopt : std::optional(old.size));
-    if (old.blob == blob) has_kept_payloads = released_blobs.at({group.header.instance, *blob}).is_kept = true;
+    const auto released = released_blobs.find({group.blob_instance, *old.blob});
+    if (old.blob == blob && released != released_blobs.end()) has_kept_payloads = released->second.is_kept = true;
   }
 }
 
@@ -321,31 +371,42 @@ void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
 }
 
 void StoreState::DeleteGroup(GroupStorage& group) {
-  const GroupInstance instance = group.header.instance;
-  context.has_background_event = true;
   TruncateTail(group, 0);
   DropUnclaimedPayloads(group);
-  deleted_groups.push_back({instance, group.records.FreezeChanges()});
-  std::erase_if(released_blobs, [&](const auto& item) { return item.first.instance == instance; });
-  // Freeing touches every record, which takes milliseconds.
-  context.maintenance.Submit([records = group.records.TakeCachedRecords()] {});
-  groups.erase(GroupId{group.header.id});
+  deleted_groups.push_back({group.records.index(), group.records.FreezeChanges()});
+  if (group.blob_instance != group.header.instance) RetireInstance(group);
+  if (ListRelatives(group.blob_instance).size() == 1) {
+    std::erase_if(released_blobs, [&](const auto& item) { return item.first.instance == group.blob_instance; });
+  } else {
+    while (!group.unused_blobs.empty()) ReleaseBlob(group, group.unused_blobs.begin()->first, std::nullopt);
+  }
+  RemoveGroup(group);
 }
 
 void StoreState::ReleaseBlob(GroupStorage& group, RequestId blob, std::optional<uint64_t> used_size) {
   const auto unused = group.unused_blobs.extract(blob);
-  const BlobKey key{group.header.instance, blob};
-  if (unused || used_size) {
-    const bool needs_search = !unused.empty() && group.records.counts().missing_count > kMaxSearchedMissingCount;
+  const BlobKey key{group.blob_instance, blob};
+  if (!unused && !used_size) {
+    ReleaseKeptBlob(key);
+  } else if (!FindClaimedSize(key)) {
+    // A relative may have given up its claim without a search.
+    const bool needs_search =
+        !unused.empty() && std::ranges::any_of(ListRelatives(key.instance), [](const GroupStorage* relative) {
+          return relative->records.counts().missing_count > kMaxSearchedMissingCount;
+        });
     released_blobs[newly_released_blobs.emplace_back(key)] = {
         .size = used_size ? *used_size : unused.mapped(), .sequence = sequence, .needs_search = needs_search};
     has_kept_payloads |= needs_search;
-  } else if (const auto kept = released_blobs.find(key); kept != released_blobs.end() && kept->second.is_kept) {
-    kept->second = {kept->second.size, sequence};
-    newly_released_blobs.push_back(key);
   }
   context.has_background_event = true;
-  if (on_blob_released) on_blob_released(group.header.id, blob);
+  if (on_blob_released) on_blob_released(group, blob);
+}
+
+void StoreState::ReleaseKeptBlob(BlobKey blob) {
+  const auto kept = released_blobs.find(blob);
+  if (kept == released_blobs.end() || !kept->second.is_kept) return;
+  kept->second = {kept->second.size, sequence};
+  newly_released_blobs.push_back(blob);
 }
 
 void StoreState::AddLiveBytes(const CachedRecord& record) {
@@ -372,9 +433,14 @@ void StoreState::RemoveLiveBytes(const UnclaimedPayload& payload) {
 
 bool StoreState::IsBlobUnclaimed(const GroupStorage* group, RequestId blob) const {
   if (group == nullptr || !group->IsDamaged()) return false;
-  const auto released = released_blobs.find({group->header.instance, blob});
+  const auto released = released_blobs.find({group->blob_instance, blob});
   return released != released_blobs.end() && !released->second.removing && !released->second.is_kept &&
          released->second.sequence >= group->first_unclaimed_release;
+}
+
+bool StoreState::IsBlobUnclaimed(BlobKey blob) const {
+  return std::ranges::any_of(ListRelatives(blob.instance),
+                             [&](const GroupStorage* group) { return IsBlobUnclaimed(group, blob.id); });
 }
 
 void StoreState::AddUnclaimedPayload(GroupStorage& group, LogIndex log_index, UnclaimedPayload payload) {
@@ -401,6 +467,7 @@ void StoreState::ReleaseUnusedBlob(GroupId id, RequestId blob) {
 }
 
 void StoreState::MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location) {
+  if (const GroupStorage* owner = FindOwner(id, key)) id = owner->header.id;
   const CachedRecord* record = FindRecord(id, key);
   if (record == nullptr || record->missing || record->location != location || record->Parse().position != position) {
     return;

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "store/blob/forgotten_blobs.h"
@@ -18,6 +19,9 @@
 namespace kaskade {
 
 struct TailEntry {
+  // Without its payload.
+  LogEntry ToLogEntry() const;
+
   RecordPointer record;  // Its `missing` says that the entry lacks its inline payload.
   RequestId request;
   uint64_t issued_unix_us = 0;
@@ -34,10 +38,13 @@ struct UnclaimedPayload {
   uint32_t crc32c = 0;
 };
 
+// The result chunks that a child has from an ancestor, each with the instance that holds it.
+using InheritedChunks = std::map<Sequence, GroupInstance>;
+
 struct GroupStorage {
-  GroupStorage(const RecordIndex& index, CacheTotals& totals, CheckpointedGroup group_header, RecordCounts counts,
-               bool is_new)
-      : header(std::move(group_header)), records(index, totals, header.instance, counts, is_new) {}
+  GroupStorage(GroupIndex::Pointer index, CacheTotals& totals, CheckpointedGroup group_header,
+               const RecordCounts& counts)
+      : header(std::move(group_header)), records(std::move(index), totals, counts, counts.max_index == 0) {}
 
   LogIndex last_index() const { return header.snapshot.applied.index + tail.size(); }
   // Returns the tail's record at `index`, or null.
@@ -46,15 +53,20 @@ struct GroupStorage {
   UnclaimedPayload* FindUnclaimedPayload(LogIndex index, Location location);
 
   CheckpointedGroup header;
+  // Names its blob directory and packed blobs. Children inherit it, and the groups that share one are relatives.
+  GroupInstance blob_instance = header.instance;
   RecordTable records;
+  bool is_salvaged_with_loss = false;  // During the start: it will get kDamagedLineage.
   std::deque<TailEntry> tail;
-  std::map<RequestId, uint64_t> unused_blobs;                    // Their sizes.
+  // Their sizes. Each is a claim: a relative may have the same blob here, and only the last claim's end releases it.
+  std::map<RequestId, uint64_t> unused_blobs;
   std::multimap<LogIndex, UnclaimedPayload> unclaimed_payloads;  // Empty unless the group is damaged.
   Sequence first_unclaimed_release = 0;                          // A blob that was released before it is not unclaimed.
 
   // Since the last checkpoint started.
   std::deque<RequestResult> new_results;
   std::vector<Sequence> dropped_result_chunks;
+  InheritedChunks inherited_result_chunks;
   LogIndex lowest_new_tombstone = std::numeric_limits<LogIndex>::max();
 };
 
@@ -70,7 +82,7 @@ struct ReleasedBlob {
 
 // A deleted group whose last changes no checkpoint has taken yet.
 struct DeletedGroup {
-  GroupInstance instance = 0;
+  GroupIndex::Pointer index;
   std::shared_ptr<const ChangeList> changes;
 };
 
@@ -90,6 +102,26 @@ class StoreState {
   // Returns null if `instance` of the group was deleted, even if the group was created again.
   GroupStorage* FindGroup(GroupId id, GroupInstance instance) const;
   GroupStorage* FindInstance(GroupInstance instance) const;
+  // Segments and background work name groups that may have been forked since. These return the group `id` or its
+  // stored descendants: the one that owns `key`, or null; and all.
+  GroupStorage* FindOwner(GroupId id, std::string_view key) const;
+  std::vector<GroupStorage*> ListLeaves(GroupId id) const;
+  // Returns the stored group of which `id` is a descendant, or null.
+  GroupStorage* FindAncestor(GroupId id) const;
+  // Returns nothing for a root or a reserved group, and while the tree is unknown.
+  std::optional<GroupId> FindParent(GroupId id) const;
+  // Returns the groups with `blob_instance`. The result is valid until a group is created, forked or deleted.
+  std::span<GroupStorage* const> ListRelatives(GroupInstance blob_instance) const;
+  // Returns the size of `blob` if some group has a claim on it.
+  std::optional<uint64_t> FindClaimedSize(BlobKey blob) const;
+  std::set<RequestId> ListClaimedBlobs(GroupInstance blob_instance) const;
+  // Returns the exact counts of all records, by blob instance.
+  std::map<GroupInstance, RecordCounts> CountRecordsByBlobInstance() const;
+  uint64_t CountUsedBlobBytes() const;
+  // Whether a checkpoint would bring some instance closer to its removal from the index.
+  bool HasRemovableInstances() const;
+  // Updates the groups after a change of `retired_instances`.
+  void UpdateSources();
   // Returns the key's put or tombstone, or null. May read the index.
   const CachedRecord* FindRecord(GroupId id, std::string_view key) const;
 
@@ -98,6 +130,10 @@ class StoreState {
 
   // Whether a damaged group has released the blob, and its rebuild may still install a record that uses it.
   bool IsBlobUnclaimed(const GroupStorage* group, RequestId blob) const;
+  // The same for any group with that blob instance.
+  bool IsBlobUnclaimed(BlobKey blob) const;
+  // Has `blob` removed if it was kept for a missing record.
+  void ReleaseKeptBlob(BlobKey blob);
   void AddUnclaimedPayload(GroupStorage& group, LogIndex log_index, UnclaimedPayload payload);
   void DropUnclaimedPayloads(GroupStorage& group, LogIndex after_index = 0, LogIndex through_index = UINT64_MAX);
   // Commits the removal of the key's record.
@@ -105,7 +141,7 @@ class StoreState {
   // Commits the release that an applied refusal makes, if `blob` is unused and no missing record uses it.
   void ReleaseUnusedBlob(GroupId id, RequestId blob);
   // Marks the key's payload as missing if its record is still at `position` and `location`. The record keeps its
-  // location or its blob file, which may be the last copy.
+  // location or its blob file, which may be the last copy. The group may have been forked since.
   void MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location);
   // Points the key's record, or the tail entry or unclaimed payload at `index`, from the payload at `from` to its copy
   // at `to`.
@@ -124,6 +160,8 @@ class StoreState {
   SegmentTable segments;
   CacheTotals totals;
   boost::unordered_flat_map<GroupId, std::unique_ptr<GroupStorage>> groups;
+  GroupTree tree;  // Its root count is 0 while it is unknown.
+  std::map<GroupInstance, RetiredInstance> retired_instances;
   Sequence sequence = 0;
   bool is_boot_counted = false;
   // The unclaimed part of each segment's live bytes. A checkpoint omits it, since each start counts it again.
@@ -139,7 +177,7 @@ class StoreState {
   std::set<BlobKey> replayed_registrations;  // RecoverBlobs takes them.
   ForgottenBlobs forgotten_blobs;
   // Called when a blob, complete or not, is no longer needed. Empty during replay.
-  std::function<void(GroupId, RequestId)> on_blob_released;
+  std::function<void(const GroupStorage&, RequestId)> on_blob_released;
 
   std::vector<DeletedGroup> deleted_groups;
   std::vector<GroupInstance> checkpointed_deleted_instances;  // The next checkpoint removes them from the index.
@@ -164,7 +202,8 @@ class StoreState {
   uint64_t max_change_bytes = 0;  // A checkpoint is due when it would add this much to the index or its garbage.
 
   // Set by the IndexCompactor.
-  uint64_t max_purge_bytes = 0;  // What the tombstones that one checkpoint purges may take in the index.
+  uint64_t max_purge_bytes = 0;       // What the tombstones that one checkpoint purges may take in the index.
+  uint64_t max_separation_bytes = 0;  // The same for the records that it moves out of sources.
 
   Sequence checkpoint_sequence = 0;       // Of the last checkpoint that started.
   uint64_t payload_bytes_to_replay = 0;   // Journaled since then.
@@ -174,6 +213,14 @@ class StoreState {
 
  private:
   GroupStorage& GetOrCreateGroup(GroupId id);
+  GroupStorage& AddGroup(std::unique_ptr<GroupStorage> group);
+  void RemoveGroup(GroupStorage& group);
+  void RetireInstance(const GroupStorage& group);
+  // Returns `group` without its separated sources.
+  GroupIndex::Pointer PruneSources(const GroupIndex::Pointer& group) const;
+  void UpdateSources(GroupStorage& group);
+  void ForkGroup(GroupStorage& parent);
+  GroupStorage& CreateChild(const GroupStorage& parent, uint32_t side);
   // Returns the record that `operation` stores. A missing one keeps the bytes that the same version has now.
   static RecordPointer CreateRecord(GroupStorage& group, const JournalOperation& operation);
   void ApplyFirstEntry(GroupStorage& group, const JournalOperation& operation);
@@ -188,6 +235,7 @@ class StoreState {
   void AddLiveBytes(const UnclaimedPayload& payload);
   void RemoveLiveBytes(const UnclaimedPayload& payload);
 
+  boost::unordered_flat_map<GroupInstance, std::vector<GroupStorage*>> relatives_;  // By blob instance.
   GroupId eviction_group_ = 0;
 };
 

@@ -145,6 +145,12 @@ Status IdentityFile::RaiseFormatVersion(uint32_t version) {
   return status;
 }
 
+Status IdentityFile::SetRootGroupCount(uint32_t count) {
+  const std::lock_guard lock(mutex_);
+  record_.root_group_count = count;
+  return WriteRecord();
+}
+
 Status IdentityFile::WriteUnchangedRecord() {
   const std::lock_guard lock(mutex_);
   return WriteRecord();

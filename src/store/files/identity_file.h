@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/heap_optional.h"
 #include "store/files/file_system.h"
 #include "store/files/layout.h"
 
@@ -31,6 +32,7 @@ struct IdentityRecord {
   uint64_t previous_boot_nonce = 0;  // Of the count before `boot_count`.
   // The store's sequence when `boot_count` was taken, if that was for a boot request and not for a mutation.
   std::optional<Sequence> request_sequence;
+  Extension<uint32_t> root_group_count;  // Of the GroupTree, for a salvage that has lost the forks. From format 5.
 };
 
 // Holds the directory's lock and its identity. Thread-safe.
@@ -47,6 +49,7 @@ class IdentityFile {
   Status RaiseFormatVersion(uint32_t version);
   Status WriteUnchangedRecord();
   Status CountBoot(std::optional<Sequence> request_sequence = std::nullopt);
+  Status SetRootGroupCount(uint32_t count);
   Status RenewBootNonce();
   Status RenewStoreId();
   Status SetIndexDamaged(bool damaged);

@@ -26,11 +26,12 @@ constexpr Location MakeLocation(SegmentId segment, uint64_t offset) { return uin
 constexpr SegmentId GetSegment(Location location) { return static_cast<SegmentId>(location >> 32); }
 constexpr uint32_t GetOffset(Location location) { return static_cast<uint32_t>(location); }
 
-// The sequence of the mutation that created a group here. A group that is deleted and created again has a new one.
+// The sequence of the mutation that created a group here. A group that is deleted and created again has a new one. The
+// children of a fork have their depth and side in the upper 16 bits.
 using GroupInstance = uint64_t;
 
 struct BlobKey {
-  GroupInstance instance = 0;
+  GroupInstance instance = 0;  // GroupStorage::blob_instance.
   RequestId id;
 
   auto operator<=>(const BlobKey&) const = default;

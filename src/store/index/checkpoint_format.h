@@ -41,11 +41,33 @@ struct SavedBlob {
   uint64_t size = 0;
 };
 
+// Of a group that a fork has created.
+struct SavedInheritance {
+  GroupInstance blob_instance = 0;
+  std::vector<GroupInstance> sources;
+};
+
 struct SavedGroup {
   CheckpointedGroup header;
-  RecordCounts counts;
+  RecordCounts counts;  // Of its own instance.
   std::vector<SavedTailEntry> tail;
   std::vector<SavedBlob> unused_blobs;
+  Extension<SavedInheritance> inheritance;
+};
+
+// The instance of a forked group, or of a deleted descendant of one, until a checkpoint has removed it from the index.
+struct RetiredInstance {
+  GroupId group = 0;
+  GroupInstance instance = 0;
+  GroupInstance blob_instance = 0;
+  RecordCounts counts;        // Of the records that it still holds.
+  std::string next_key;       // The separation has passed all lower keys.
+  bool is_separated = false;  // It holds no record, but its old entries may still be in some runs.
+};
+
+struct SavedForks {
+  GroupTree tree;
+  std::vector<RetiredInstance> retired_instances;
 };
 
 struct SavedSegment {
@@ -70,6 +92,7 @@ struct Checkpoint {
   std::vector<SavedBlob> released_blobs;
   std::vector<GroupInstance> deleted_instances;  // Their records and blobs still exist.
   ScrubCursor scrub_cursor;
+  Extension<SavedForks> forks;
 };
 
 }  // namespace kaskade

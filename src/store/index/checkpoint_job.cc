@@ -5,63 +5,14 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "store/blob/pack_store.h"
+#include "store/blob/stored_blobs.h"
 #include "store/disk/arithmetic.h"
+#include "store/index/key_changes.h"
 
 namespace kaskade {
 namespace {
 
 using Predecessor = CachedRecord::Predecessor;
-
-// The net change of one key in a generation.
-struct KeyChange {
-  const CachedRecord* record = nullptr;            // Its last version.
-  Predecessor predecessor = Predecessor::kAbsent;  // What the index holds.
-  LogIndex predecessor_index = 0;
-  bool equals_predecessor = false;
-};
-
-// Returns one change for each key, in key order.
-std::vector<KeyChange> CollectKeyChanges(const ChangeList& changes) {
-  std::vector<const CachedRecord*> versions;
-  versions.reserve(changes.size());
-  for (const RecordPointer& record : changes) versions.emplace_back(record.get())->PrefetchMemory();
-  std::ranges::stable_sort(versions, {}, &CachedRecord::key);
-  std::vector<KeyChange> key_changes;
-  key_changes.reserve(versions.size());
-  for (const CachedRecord* version : versions) {
-    if (key_changes.empty() || key_changes.back().record->key() != version->key()) {
-      key_changes.push_back({version, version->predecessor, version->predecessor_index, version->equals_predecessor});
-    } else {
-      key_changes.back().record = version;
-      key_changes.back().equals_predecessor &= version->equals_predecessor;
-    }
-  }
-  return key_changes;
-}
-
-void CountDeadPayload(const IndexedRecord& indexed, CheckpointJob& job) {
-  if (indexed.location == 0) return;
-  job.dead_bytes[GetSegment(indexed.location)] += GetChargedBytes(indexed.location, indexed.record);
-}
-
-void ResolvePredecessors(const RecordIndex& index, GroupInstance instance, std::vector<KeyChange>& changes,
-                         CheckpointJob& job) {
-  std::string key = MakeIndexKey(instance, IndexKeySpace::kByKey);
-  const size_t prefix_size = key.size();
-  std::string buffer;
-  for (KeyChange& change : changes) {
-    if (change.predecessor != Predecessor::kUnknown) continue;
-    key.resize(prefix_size);
-    key.append(change.record->key());
-    const IndexValue value = *index.Get(key, DiskWait::kAllowed, buffer);
-    change.predecessor = value ? Predecessor::kPresent : Predecessor::kAbsent;
-    if (!value) continue;
-    const IndexedRecord indexed = IndexedRecord::Parse(*value);
-    change.predecessor_index = indexed.record.position.index;
-    CountDeadPayload(indexed, job);
-    job.index_garbage.AddReplacement(2 * value->size(), change.record->GetIndexBytes());
-  }
-}
 
 // Writes the key space kByIndex or kMissing.
 void WriteIndexOrder(GroupInstance instance, IndexKeySpace space, const std::vector<KeyChange>& changes,
@@ -76,7 +27,7 @@ void WriteIndexOrder(GroupInstance instance, IndexKeySpace space, const std::vec
     const CachedRecord& record = *change.record;
     const bool was_listed =
         only_missing ? change.predecessor == Predecessor::kMissing : change.predecessor != Predecessor::kAbsent;
-    const bool is_listed = only_missing ? record.missing : record.exists();
+    const bool is_listed = change.HasRecord() && (record.missing || !only_missing);
     if (was_listed == is_listed && (!is_listed || change.equals_predecessor)) continue;
     const uint64_t hash = HashKey(record.key());
     if (is_listed) items.push_back({{record.index, hash}, &record});
@@ -107,7 +58,7 @@ void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes
     const CachedRecord& record = *change.record;
     key.resize(prefix_size);
     key.append(record.key());
-    if (record.exists()) {
+    if (change.HasRecord()) {
       value.clear();
       IndexedRecord::AppendValue(record.encoded(), record.missing, record.location, value);
       writer.Add(key, value);
@@ -117,40 +68,51 @@ void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes
   }
 }
 
-void WriteGroup(const GroupChanges& group, const std::vector<KeyChange>& changes, Sequence sequence,
-                IndexUpdate& writer) {
-  for (const KeyChange& change : changes) change.record->PrefetchMemory();
-  WriteIndexOrder(group.instance, IndexKeySpace::kByIndex, changes, writer);
-  WriteKeyOrder(group.instance, changes, writer);
-  WriteIndexOrder(group.instance, IndexKeySpace::kMissing, changes, writer);
-  for (const Sequence chunk : group.dropped_result_chunks) {
-    writer.Add(MakeIndexKey(group.instance, IndexKeySpace::kResults, chunk), std::nullopt);
+// The IDs ascend, since results are dropped from the oldest on.
+void WriteResults(const RecordIndex& index, const GroupChanges& group, Sequence sequence, IndexUpdate& writer) {
+  const auto make_key = [&](Sequence chunk) {
+    return MakeIndexKey(group.GetInstance(), IndexKeySpace::kResults, chunk);
+  };
+  for (const Sequence chunk : group.dropped_result_chunks) writer.Add(make_key(chunk), std::nullopt);
+  std::string buffer;
+  for (const auto& [chunk, holder] : group.inherited_result_chunks) {
+    const std::string key = MakeIndexKey(holder, IndexKeySpace::kResults, chunk);
+    writer.Add(make_key(chunk), *index.Get(*index.GetVersion(), key, DiskWait::kAllowed, buffer));
   }
-  if (group.new_results.empty()) return;
-  writer.Add(MakeIndexKey(group.instance, IndexKeySpace::kResults, sequence), Encode(group.new_results));
+  if (!group.new_results.empty()) writer.Add(make_key(sequence), Encode(group.new_results));
 }
 
-// Bounds the work that the node's thread has with the tombstones, and the space that their removal needs at first.
-struct PurgeBudget {
-  bool IsSpent() const { return count == 0 || bytes == 0; }
+void WriteRecords(GroupInstance instance, const std::vector<KeyChange>& changes, IndexUpdate& writer) {
+  for (const KeyChange& change : changes) change.record->PrefetchMemory();
+  WriteIndexOrder(instance, IndexKeySpace::kByIndex, changes, writer);
+  WriteKeyOrder(instance, changes, writer);
+  WriteIndexOrder(instance, IndexKeySpace::kMissing, changes, writer);
+}
 
-  size_t count = 0;
-  uint64_t bytes = 0;
-};
-
-void FindTombstones(const RecordIndex& index, GroupChanges& group, PurgeBudget& budget) {
+void FindTombstones(GroupChanges& group, WorkBudget& budget) {
   if (group.purged_through >= group.purge_horizon || budget.IsSpent()) return;
-  const std::string begin = MakeIndexKey(group.instance, IndexKeySpace::kByIndex, group.purged_through + 1);
+  const IndexRange range = IndexRange::FromIndex(IndexKeySpace::kByIndex, group.purged_through + 1);
   group.purged_through = group.purge_horizon;
-  index.Scan(begin, MakeIndexLimit(group.instance, IndexKeySpace::kByIndex), [&](std::string_view value) {
+  group.index->ScanValues(range, [&](std::string_view value) {
     const RecordView record = RecordView::ParseTrusted(value);
     if (record.position.index > group.purge_horizon) return false;
     if (record.kind != EntryKind::kDelete) return true;
-    group.tombstones.push_back(CachedRecord::Create(record, false, 0));
-    budget = {budget.count - 1, SubtractOrZero(budget.bytes, group.tombstones.back()->GetIndexBytes())};
+    budget.Charge(group.tombstones.emplace_back(CachedRecord::Create(record, false, 0))->GetIndexBytes());
     if (budget.IsSpent()) group.purged_through = record.position.index - 1;
     return !budget.IsSpent();
   });
+}
+
+// Applies the job's findings to the state that it saves.
+void CorrectCheckpoint(CheckpointJob& job) {
+  for (SavedSegment& segment : job.checkpoint.segments) {
+    const auto dead = job.dead_bytes.find(segment.id);
+    if (dead != job.dead_bytes.end()) segment.live_bytes = SubtractOrZero(segment.live_bytes, dead->second);
+  }
+  for (SavedGroup& group : job.checkpoint.groups) group.counts.Add(job.count_changes[group.header.instance], 1);
+  if (!job.checkpoint.forks) return;
+  for (RetiredInstance& retired : job.checkpoint.forks->retired_instances)
+    retired.counts.Add(job.count_changes[retired.instance], 1);
 }
 
 void SyncSurvivorSegments(StoreContext& context, const std::vector<SegmentId>& segments) {
@@ -171,35 +133,33 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
     unprocessed_change_count -= std::min<uint64_t>(unprocessed_change_count, group.changes->size() / 2);
   };
   if (job.has_new_survivors) SyncSurvivorSegments(context, job.unsynced_segments);
+  KeyChanges key_changes(index, job);
   std::vector<DroppedInstance> dropped_instances;
-  for (const GroupInstance instance : job.removed_instances) {
-    DroppedInstance& dropped = dropped_instances.emplace_back(DroppedInstance{instance});
-    index.Scan(MakeIndexKey(instance, IndexKeySpace::kByKey), MakeIndexLimit(instance, IndexKeySpace::kByKey),
-               [&](std::string_view value) {
-                 CountDeadPayload(IndexedRecord::Parse(value), job);
-                 dropped.bytes += 2 * value.size();  // It is in the key space kByIndex too.
-                 return true;
-               });
-    context.RequireOk(context.file_system.Remove(context.layout.GetBlobDirectory(instance)));
-    context.RequireOk(context.packs->RemoveInstance(instance));
+  for (const RemovedInstance& removed : job.removed_instances) {
+    dropped_instances.push_back({removed.instance, key_changes.DropInstance(removed)});
+    if (!removed.removes_all_blobs) continue;
+    context.RequireOk(context.file_system.Remove(context.layout.GetBlobDirectory(removed.blob_instance)));
+    context.RequireOk(context.packs->RemoveInstance(removed.blob_instance));
   }
 
-  std::ranges::sort(job.groups, {}, &GroupChanges::instance);
-  std::vector<std::vector<KeyChange>> key_changes;
+  std::ranges::sort(job.groups, {}, &GroupChanges::GetInstance);
   for (const GroupChanges& group : job.groups) {
-    ResolvePredecessors(index, group.instance, key_changes.emplace_back(CollectKeyChanges(*group.changes)), job);
+    key_changes.AddGroup(group);
     count_pass(group);
   }
-  for (SavedSegment& segment : job.checkpoint.segments) {
-    const auto dead = job.dead_bytes.find(segment.id);
-    if (dead != job.dead_bytes.end()) segment.live_bytes = SubtractOrZero(segment.live_bytes, dead->second);
-  }
+  key_changes.SeparateSources();
+  // This precedes the commit, after which nothing would name them. The deletions of their groups are durable.
+  if (!key_changes.dead_blobs().empty()) RemoveBlobs(context, key_changes.dead_blobs());
+  CorrectCheckpoint(job);
 
   const auto fill_update = [&](IndexUpdate& writer) {
     writer.Add(MakeCheckpointKey(), Encode(job.checkpoint));
-    for (size_t group = 0; group < job.groups.size(); ++group) {
-      WriteGroup(job.groups[group], key_changes[group], job.checkpoint.sequence, writer);
-      count_pass(job.groups[group]);
+    auto group = job.groups.begin();
+    for (const auto& [instance, changes] : key_changes.changes()) {
+      WriteRecords(instance, changes, writer);
+      if (group == job.groups.end() || group->GetInstance() != instance) continue;
+      WriteResults(index, *group, job.checkpoint.sequence, writer);
+      count_pass(*group++);
     }
   };
   if (!context.RetryWhileDiskFull([&] { return index.Commit(job.index_file_bytes, dropped_instances, fill_update); }))
@@ -213,8 +173,7 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
                               : context.spare_segments.Add(segment));
     file = nullptr;
   }
-  PurgeBudget purge_budget{context.options.checkpoint_records / 2 + 1, job.max_purge_bytes};
-  for (GroupChanges& group : job.groups) FindTombstones(index, group, purge_budget);
+  for (GroupChanges& group : job.groups) FindTombstones(group, job.purge_budget);
 }
 
 }  // namespace kaskade

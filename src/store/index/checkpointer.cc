@@ -9,6 +9,7 @@ constexpr uint64_t kMaxPendingCheckpoints = 4;
 constexpr uint64_t kMaxPendingCheckpointsInBacklog = 5;
 constexpr uint64_t kTypicalRecordBytes = 256;
 constexpr uint64_t kTypicalOperationsPerRecord = 3;
+constexpr int kStepIntervalFactor = 2;  // Jobs that separate sources run during at most half of the time.
 
 bool Checkpointer::HasChangesFor(uint64_t checkpoint_count) const {
   const DiskStoreOptions& options = state_.context.options;
@@ -40,25 +41,34 @@ bool Checkpointer::CanPurgeTombstones() const {
          });
 }
 
+bool Checkpointer::CanSeparateSources() const {
+  const auto has_sources = [](const auto& item) { return !item.second->records.index()->sources().empty(); };
+  return !state_.retired_instances.empty() && state_.context.options.separation_records != 0 &&
+         state_.max_separation_bytes != 0 && !IsBacklogged() && std::ranges::any_of(state_.groups, has_sources);
+}
+
 TimePoint Checkpointer::Poll(TimePoint now) {
   if (running_) return kNever;
-  if (!state_.deleted_groups.empty() || !state_.checkpointed_deleted_instances.empty()) {
-    Request(now + kGroupRemovalDelay);
-  }
+  const TimePoint next_step_time = CanSeparateSources() ? step_time_ + kStepIntervalFactor * step_duration_ : kNever;
+  const bool runs_step = now >= next_step_time;
+  if (state_.HasRemovableInstances()) Request(now + kGroupRemovalDelay);
   const uint64_t bytes = std::max(state_.totals.change_index_bytes, state_.totals.index_garbage.shrinkage_bytes);
-  if (now >= deadline_ || HasChangesFor(1) || bytes > state_.max_change_bytes) StartJob();
-  return deadline_;
+  if (now < deadline_ && !runs_step && !HasChangesFor(1) && bytes <= state_.max_change_bytes)
+    return std::min(deadline_, next_step_time);
+  if (runs_step) step_time_ = now;
+  StartJob(runs_step);
+  return kNever;
 }
 
 void Checkpointer::RunNow() {
-  const std::shared_ptr<CheckpointJob> job = CaptureJob();
+  const std::shared_ptr<CheckpointJob> job = CaptureJob(/*separates_sources=*/false);
   state_.journal->SyncAndWait();
   RunCheckpointJob(state_.context, state_.index, *job, unprocessed_change_count_);
   FinishJob(*job);
 }
 
-void Checkpointer::StartJob() {
-  state_.journal->RunAfterSync([this, job = CaptureJob()] {
+void Checkpointer::StartJob(bool separates_sources) {
+  state_.journal->RunAfterSync([this, job = CaptureJob(separates_sources)] {
     StoreContext& context = state_.context;
     context.maintenance.Submit([this, job, &context] {
       RunCheckpointJob(context, state_.index, *job, unprocessed_change_count_);
@@ -67,7 +77,7 @@ void Checkpointer::StartJob() {
   });
 }
 
-std::shared_ptr<CheckpointJob> Checkpointer::CaptureJob() {
+std::shared_ptr<CheckpointJob> Checkpointer::CaptureJob(bool separates_sources) {
   running_ = true;
   start_time_ = std::chrono::steady_clock::now();
   deadline_ = kNever;
@@ -80,20 +90,16 @@ std::shared_ptr<CheckpointJob> Checkpointer::CaptureJob() {
   checkpoint.next_survivor_segment = state_.next_survivor_segment;
   checkpoint.scrub_cursor = state_.scrub_cursor;
   job->index_file_bytes = state_.index_file_bytes;
-  job->max_purge_bytes = state_.max_purge_bytes;
+  const DiskStoreOptions& options = state_.context.options;
+  job->purge_budget = {options.checkpoint_records / 2 + 1, state_.max_purge_bytes};
+  if (separates_sources) job->separation_budget = {options.separation_records, state_.max_separation_bytes};
   job->index_garbage = std::exchange(state_.totals.index_garbage, {});
   CaptureSegments(*job);
   for (const auto& [id, group] : state_.groups) CaptureGroup(*group, *job);
   for (const auto& [key, blob] : state_.released_blobs) {
     checkpoint.released_blobs.push_back({key.instance, key.id, blob.size});
   }
-  // A deleted group's last changes enter the index first. The next job can then count its payloads in one scan.
-  for (DeletedGroup& group : std::exchange(state_.deleted_groups, {})) {
-    checkpoint.deleted_instances.push_back(group.instance);
-    job->groups.push_back({.instance = group.instance, .changes = std::move(group.changes)});
-  }
-  job->removed_instances = std::exchange(state_.checkpointed_deleted_instances, checkpoint.deleted_instances);
-
+  CaptureRemovals(*job);
   state_.forgotten_blobs.StartCheckpoint();
   ++state_.totals.active_generation;
   unprocessed_change_count_ = std::exchange(state_.totals.change_count, 0);
@@ -129,9 +135,16 @@ void Checkpointer::CaptureGroup(GroupStorage& group, CheckpointJob& job) {
     header.result_chunks.push_back({state_.sequence, group.new_results.back().position.index});
   }
   group.lowest_new_tombstone = std::numeric_limits<LogIndex>::max();
-  job.groups.push_back({header.instance, group.records.FreezeChanges(), std::exchange(group.new_results, {}),
-                        std::exchange(group.dropped_result_chunks, {}), header.purged_through, GetPurgeLimit(header)});
-  SavedGroup& saved = job.checkpoint.groups.emplace_back(SavedGroup{header, group.records.counts()});
+  job.groups.push_back({.index = group.records.index(),
+                        .changes = group.records.FreezeChanges(),
+                        .inherited_result_chunks = std::exchange(group.inherited_result_chunks, {}),
+                        .new_results = std::exchange(group.new_results, {}),
+                        .dropped_result_chunks = std::exchange(group.dropped_result_chunks, {}),
+                        .purged_through = header.purged_through,
+                        .purge_horizon = GetPurgeLimit(header)});
+  SavedGroup& saved = job.checkpoint.groups.emplace_back(SavedGroup{header, group.records.GetOwnCounts()});
+  if (group.blob_instance != header.instance)
+    saved.inheritance.emplace() = {group.blob_instance, group.records.index()->sources()};
   for (const TailEntry& entry : group.tail) {
     saved.tail.push_back({std::string(entry.record->encoded()), entry.request, entry.issued_unix_us, entry.result,
                           entry.record->missing, entry.record->location});
@@ -139,13 +152,57 @@ void Checkpointer::CaptureGroup(GroupStorage& group, CheckpointJob& job) {
     std::vector<std::string>& side_records = saved.tail.back().side_records.emplace();
     for (const RecordPointer& record : entry.side_records) side_records.emplace_back(record->encoded());
   }
-  for (const auto& [id, size] : group.unused_blobs) saved.unused_blobs.push_back({header.instance, id, size});
+  for (const auto& [id, size] : group.unused_blobs) saved.unused_blobs.push_back({group.blob_instance, id, size});
+}
+
+// A deleted group's last changes enter the index first. The next job can then count its payloads in one scan.
+void Checkpointer::CaptureRemovals(CheckpointJob& job) {
+  for (const GroupInstance instance : state_.checkpointed_deleted_instances) {
+    const auto retired = state_.retired_instances.extract(instance);
+    const GroupInstance blob_instance = retired ? retired.mapped().blob_instance : instance;
+    job.removed_instances.push_back({instance, blob_instance, retired && retired.mapped().is_separated,
+                                     state_.ListRelatives(blob_instance).empty()});
+  }
+  std::set<GroupInstance> unused_instances;
+  for (const auto& [instance, retired] : state_.retired_instances) unused_instances.insert(instance);
+  for (DeletedGroup& group : std::exchange(state_.deleted_groups, {})) {
+    unused_instances.insert(group.index->instance());
+    job.groups.push_back({.index = std::move(group.index), .changes = std::move(group.changes)});
+  }
+  for (const GroupChanges& group : job.groups) {
+    for (const GroupInstance source : group.index->sources()) unused_instances.erase(source);
+  }
+  job.checkpoint.deleted_instances.assign(unused_instances.begin(), unused_instances.end());
+  state_.checkpointed_deleted_instances = job.checkpoint.deleted_instances;
+  if (state_.tree.root_count == 0 || !state_.context.writes_commit_proofs) return;
+  SavedForks& forks = job.checkpoint.forks.emplace() = {state_.tree};
+  for (const auto& [instance, retired] : state_.retired_instances) forks.retired_instances.push_back(retired);
+}
+
+// A group of the job may have been forked or deleted since, and then has a retired instance.
+void Checkpointer::ApplyCountChanges(const CheckpointJob& job) {
+  for (const auto& [id, group] : state_.groups) {
+    const auto change = job.count_changes.find(group->header.instance);
+    if (change != job.count_changes.end()) group->records.AddToOwnCounts(change->second);
+  }
+  for (auto& [instance, retired] : state_.retired_instances) {
+    const auto change = job.count_changes.find(instance);
+    if (change != job.count_changes.end()) retired.counts.Add(change->second, 1);
+  }
+  if (!job.checkpoint.forks) return;
+  for (const RetiredInstance& saved : job.checkpoint.forks->retired_instances) {
+    RetiredInstance& retired = state_.retired_instances.at(saved.instance);
+    retired.next_key = saved.next_key;
+    retired.is_separated = saved.is_separated;
+  }
+  state_.UpdateSources();
 }
 
 void Checkpointer::FinishJob(CheckpointJob& job) {
   running_ = false;
-  state_.checkpoint_duration =
-      std::max(state_.checkpoint_duration * 7 / 8, std::chrono::steady_clock::now() - start_time_);
+  const Duration duration = std::chrono::steady_clock::now() - start_time_;
+  state_.checkpoint_duration = std::max(state_.checkpoint_duration * 7 / 8, duration);
+  if (!job.separation_budget.IsSpent()) step_duration_ = duration;
   unprocessed_change_count_ = 0;
   state_.removing_segment_bytes = 0;
   state_.forgotten_blobs.FinishCheckpoint();
@@ -154,12 +211,14 @@ void Checkpointer::FinishJob(CheckpointJob& job) {
   state_.index_garbage.replaced_bytes += job.index_garbage.replaced_bytes;
   state_.index_garbage.shrinkage_bytes += job.index_garbage.shrinkage_bytes;
   for (const auto& [segment, bytes] : job.dead_bytes) state_.segments.RemoveLiveBytes(segment, bytes);
+  for (const BlobKey& blob : job.unneeded_kept_blobs) state_.ReleaseKeptBlob(blob);
+  ApplyCountChanges(job);
   std::vector<std::pair<GroupStorage*, const GroupChanges*>> purges;
   for (const auto& [id, group] : state_.groups) {
     group->records.HandleCommit();
-    const auto changes = std::ranges::lower_bound(job.groups, group->header.instance, {}, &GroupChanges::instance);
-    if (changes != job.groups.end() && changes->instance == group->header.instance)
-      purges.emplace_back(&*group, &*changes);
+    const auto changes = std::ranges::lower_bound(job.groups, group->header.instance, {}, &GroupChanges::GetInstance);
+    if (changes == job.groups.end() || changes->GetInstance() != group->header.instance) continue;
+    purges.emplace_back(&*group, &*changes);
   }
   // A purge writes a time floor, which may add a group to `state_.groups`.
   for (const auto& [group, changes] : purges) PurgeTombstones(*group, *changes);

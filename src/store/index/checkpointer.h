@@ -36,11 +36,14 @@ class Checkpointer {
  private:
   bool HasChangesFor(uint64_t checkpoint_count) const;
   LogIndex GetPurgeLimit(const CheckpointedGroup& group) const;
-  void StartJob();
-  std::shared_ptr<CheckpointJob> CaptureJob();
+  bool CanSeparateSources() const;
+  void StartJob(bool separates_sources);
+  std::shared_ptr<CheckpointJob> CaptureJob(bool separates_sources);
   void CaptureSegments(CheckpointJob& job);
   void CaptureGroup(GroupStorage& group, CheckpointJob& job);
+  void CaptureRemovals(CheckpointJob& job);
   void FinishJob(CheckpointJob& job);
+  void ApplyCountChanges(const CheckpointJob& job);
   void PurgeTombstones(GroupStorage& group, const GroupChanges& changes);
 
   StoreState& state_;
@@ -49,6 +52,8 @@ class Checkpointer {
   bool running_ = false;
   std::atomic<uint64_t> unprocessed_change_count_ = 0;  // Of the running job, which lowers it.
   TimePoint start_time_;
+  TimePoint step_time_;  // On the clock of Poll: when the last job with a step of a separation started.
+  Duration step_duration_{};
 };
 
 }  // namespace kaskade

@@ -54,6 +54,8 @@ TimePoint IndexCompactor::Poll(TimePoint now) {
   state_.max_purge_bytes = may_purge ? std::min(space_.reserve_bytes() / 8 + space_.available_bytes() / 16,
                                                 space_.GetDiskAvailableBytes() / 8)
                                      : 0;
+  // So does a step of a separation. In a nearly full store, each waits for the merge that the last one has made due.
+  state_.max_separation_bytes = IsNearlyFull() && !IsIdle() ? 0 : state_.max_purge_bytes;
   return deadline;
 }
 
@@ -172,7 +174,8 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
 uint64_t IndexCompactor::GetMaxNewerBytes(uint64_t oldest_run_bytes) const {
   const uint64_t min_bytes = space_.reserve_bytes() / 4;
   if (space_.state() != SpaceState::kNormal || space_.IsBacklogged() || IsReserveLow()) return min_bytes;
-  if (IsNearlyFull()) return std::max(min_bytes, oldest_run_bytes * 2 / 3);
+  if (IsNearlyFull())
+    return state_.retired_instances.empty() ? std::max(min_bytes, oldest_run_bytes * 2 / 3) : min_bytes;
   return std::max(directory_.context().options.tolerated_garbage_bytes, 2 * oldest_run_bytes);
 }
 

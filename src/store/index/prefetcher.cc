@@ -14,24 +14,20 @@ bool Prefetcher::ShouldAdmitRecord() {
 void Prefetcher::LoadRecord(GroupId group_id, std::string_view key, std::function<void()> done, Use use) {
   GroupStorage* group = state_.FindGroup(group_id);
   if (group == nullptr || group->records.IsCached(key)) return done();
-  const GroupInstance instance = group->header.instance;
-  if (RecordPointer record = ReadIndexedRecord(state_.index, instance, key, DiskWait::kForbidden)) {
+  const GroupIndex::Pointer& index = group->records.index();
+  if (RecordPointer record = index->ReadRecord(key, DiskWait::kForbidden)) {
     return RunWithRecord(*group, std::move(record), done, use);
   }
-  ReadInBackground(
-      *group, [this, instance, key = std::string(key)] { return ReadIndexedRecord(state_.index, instance, key); },
-      std::move(done));
+  ReadInBackground(*group, [index, key = std::string(key)] { return index->ReadRecord(key); }, std::move(done));
 }
 
 void Prefetcher::LoadRecordWithPayload(GroupId group_id, std::string_view key, std::function<void()> done) {
   GroupStorage* group = state_.FindGroup(group_id);
   if (group == nullptr || group->records.IsCached(key)) return done();
-  const GroupInstance instance = group->header.instance;
   if (state_.context.is_in_memory || state_.segments.sorted_count() == 0) {
     return LoadRecord(group_id, key, std::move(done), Use::kOnlyInCallback);
   }
-  std::string index_key = MakeIndexKey(instance, IndexKeySpace::kByKey, key);
-  const PayloadLocator locator = state_.index.FindLocator(index_key);
+  auto [locator, index_key] = group->records.index()->FindLocator(key);
   const auto file =
       locator.IsEmpty() ? Status(StatusCode::kNotFound, {}) : state_.segments.GetFile(locator.GetSegmentId());
   if (!file.ok()) return LoadRecord(group_id, key, std::move(done), Use::kOnlyInCallback);
@@ -46,10 +42,11 @@ void Prefetcher::LoadRecordWithPayload(GroupId group_id, std::string_view key, s
   }
   ReadInBackground(
       *group,
-      [this, instance, locator, size, file = *file, index_key = std::move(index_key), key = std::string(key)] {
+      [index = group->records.index(), locator = locator, size, file = *file, index_key = std::move(index_key),
+       key = std::string(key)] {
         const Result<Bytes> bytes = file->ReadBytes(locator.GetStartOffset(), size);
         RecordPointer record = bytes.ok() ? locator.ParseRecord(index_key, bytes->view()) : nullptr;
-        return record ? record : ReadIndexedRecord(state_.index, instance, key);
+        return record ? record : index->ReadRecord(key);
       },
       std::move(done));
 }
@@ -109,10 +106,9 @@ void Prefetcher::LoadScan(GroupId group_id, ScanQuery query, std::function<void(
                              << (4 * attempt_count + 1);
   state_.context.RunInBackground(
       state_.context.readers,
-      [this, trial = std::move(trial), entry_count] {
+      [index = group->records.index(), trial = std::move(trial), entry_count] {
         size_t count = 0;
-        return state_.index.Scan(trial.index_begin, trial.index_end,
-                                 [&](std::string_view /*value*/) { return ++count < entry_count; });
+        return index->ScanValues(trial.range, [&](std::string_view /*value*/) { return ++count < entry_count; });
       },
       [=, this, query = std::move(query), done = std::move(done)](bool /*is_complete*/) mutable {
         LoadScan(group_id, std::move(query), std::move(done), attempt_count + 1);

@@ -15,8 +15,9 @@ RecordCursor::RecordCursor(StoreState& state, ScanQuery::Kind kind,
 RecordPage RecordCursor::ReadPage() {
   RecordPage page{groups_.back()};
   std::vector<std::string> keys;
-  if (GroupStorage* group = state_.FindGroup(page.group)) {
-    page.instance = group->header.instance;
+  GroupStorage* group = state_.FindGroup(page.group);
+  if (group != nullptr) {
+    page.blob_instance = group->blob_instance;
     group->records.Scan(query_, [&](const RecordView& record) {
       keys.emplace_back(record.key);
       return true;
@@ -28,6 +29,9 @@ RecordPage RecordCursor::ReadPage() {
   }
   if (keys.size() < kPageRecordCount || page.objects.empty()) {
     groups_.pop_back();
+    if (group == nullptr) {
+      for (const GroupStorage* leaf : state_.ListLeaves(page.group)) groups_.push_back(leaf->header.id);
+    }
     query_ = {.kind = query_.kind, .limit = kPageRecordCount};
   } else if (query_.kind == ScanQuery::Kind::kByKey) {
     query_.start_after = keys.back();

@@ -10,12 +10,12 @@ namespace kaskade {
 
 struct RecordPage {
   GroupId group = 0;
-  GroupInstance instance = 0;
+  GroupInstance blob_instance = 0;
   std::vector<StoredObject> objects;
 };
 
 // Reads the puts, or the missing puts, of some groups in pages of bounded size. It returns each record that stays
-// unchanged meanwhile. For the node's thread only.
+// unchanged meanwhile, and after a fork it starts again with the children. For the node's thread only.
 class RecordCursor {
  public:
   // `kind` is kByKey or kMissing.

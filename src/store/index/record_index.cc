@@ -4,29 +4,30 @@
 
 namespace kaskade {
 
-Result<IndexValue> RecordIndex::Find(std::string_view key, DiskWait wait, std::string& buffer) const {
-  if (IsRecordKeyOf(key, hidden_instances_)) return IndexValue();
-  return directory_.GetVersion()->Find(key, directory_.HashIndexKey(key),
-                                       context_.is_in_memory ? DiskWait::kAllowed : wait, buffer);
+Result<IndexValue> RecordIndex::Find(const IndexVersion& version, std::string_view key, DiskWait wait,
+                                     std::string& buffer) const {
+  if (IsHidden(key)) return IndexValue();
+  return version.Find(key, directory_.HashIndexKey(key), context_.is_in_memory ? DiskWait::kAllowed : wait, buffer);
 }
 
 Result<std::string> RecordIndex::TryGet(std::string_view key) const {
   std::string buffer;
-  const Result<IndexValue> value = Find(key, DiskWait::kAllowed, buffer);
+  const Result<IndexValue> value = Find(*GetVersion(), key, DiskWait::kAllowed, buffer);
   if (!value.ok()) return value.status();
   const IndexValue& found = *value;
   if (!found) return Status(StatusCode::kNotFound, {});
   return std::string(*found);
 }
 
-Result<IndexValue> RecordIndex::Get(std::string_view key, DiskWait wait, std::string& buffer) const {
-  Result<IndexValue> value = Find(key, wait, buffer);
+Result<IndexValue> RecordIndex::Get(const IndexVersion& version, std::string_view key, DiskWait wait,
+                                    std::string& buffer) const {
+  Result<IndexValue> value = Find(version, key, wait, buffer);
   if (!value.ok() && value.code() != StatusCode::kUnavailable) context_.RequireIntactIndex(value.status());
   return value;
 }
 
 PayloadLocator RecordIndex::FindLocator(std::string_view key) const {
-  if (IsRecordKeyOf(key, hidden_instances_)) return {};
+  if (IsHidden(key)) return {};
   const std::shared_ptr<const IndexVersion> version = directory_.GetVersion();
   const uint64_t hash = directory_.HashIndexKey(key);
   for (const IndexFile* file : version->ListCandidateFiles(key, hash)) {
@@ -44,7 +45,7 @@ void RecordIndex::PlanLookup(std::string_view key, ReadPlan& plan) const {
 template <typename EntryVisitor>
 Status RecordIndex::ScanEntries(std::string_view begin, std::string_view end, DiskWait wait,
                                 const EntryVisitor& visit) const {
-  if (IsRecordKeyOf(begin, hidden_instances_)) return {};
+  if (IsHidden(begin)) return {};
   const std::shared_ptr<const IndexVersion> version = directory_.GetVersion();
   MergingCursor cursor(version->runs, wait);
   Status status = cursor.Seek(begin);

@@ -26,28 +26,26 @@ struct KeyOrder {
   static bool Includes(const CachedRecord& /*record*/) { return true; }
 };
 
-// Returns the lowest string above all that start with `prefix`. Requires: not all its bytes are 0xFF.
-std::string GetPrefixLimit(std::string prefix) {
-  while (prefix.back() == '\xFF') prefix.pop_back();
-  prefix.back() = static_cast<char>(static_cast<uint8_t>(prefix.back()) + 1);
-  return prefix;
-}
-
 }  // namespace
 
-RecordPointer ReadIndexedRecord(const RecordIndex& index, GroupInstance instance, std::string_view key, DiskWait wait) {
-  thread_local std::string buffer;
-  const Result<IndexValue> result = index.Get(MakeIndexKey(instance, IndexKeySpace::kByKey, key), wait, buffer);
-  if (!result.ok()) return nullptr;
-  const IndexValue& value = *result;
-  if (!value) return CachedRecord::CreateAbsent(key);
-  const IndexedRecord indexed = IndexedRecord::Parse(*value);
-  return CachedRecord::Create(indexed.record, indexed.missing, indexed.location);
+void RecordCounts::Add(const CachedRecord& record, int64_t sign) {
+  if (!record.IsMissingOrBlob()) return;
+  missing_or_blob_count += sign;
+  if (record.missing) {
+    missing_count += sign;
+  } else {
+    blob_bytes += sign * record.Parse().size;
+  }
 }
 
-RecordTable::RecordTable(const RecordIndex& index, CacheTotals& totals, GroupInstance instance, RecordCounts counts,
-                         bool is_new)
-    : index_(index), totals_(totals), instance_(instance), counts_(counts), complete_(is_new) {}
+void RecordCounts::Add(const RecordCounts& other, int64_t sign) {
+  missing_count += sign * other.missing_count;
+  missing_or_blob_count += sign * other.missing_or_blob_count;
+  blob_bytes += sign * other.blob_bytes;
+}
+
+RecordTable::RecordTable(GroupIndex::Pointer index, CacheTotals& totals, const RecordCounts& counts, bool is_new)
+    : index_(std::move(index)), totals_(totals), counts_(counts), complete_(is_new) {}
 
 RecordTable::~RecordTable() { totals_.memory_bytes -= memory_bytes_; }
 
@@ -61,17 +59,11 @@ void RecordTable::CountMemory(const CachedRecord& record, int64_t sign) {
 
 void RecordTable::CountRecord(const CachedRecord& record, int64_t sign) {
   CountMemory(record, sign);
-  if (!record.IsMissingOrBlob()) return;
-  counts_.missing_or_blob_count += sign;
-  if (record.missing) {
-    counts_.missing_count += sign;
-  } else {
-    counts_.blob_bytes += sign * record.Parse().size;
-  }
+  counts_.Add(record, sign);
 }
 
 RecordTable::RecordSet::iterator RecordTable::LoadFromIndex(std::string_view key) {
-  const auto slot = records_.insert(Slot(ReadIndexedRecord(index_, instance_, key))).first;
+  const auto slot = records_.insert(Slot(index_->ReadRecord(key))).first;
   CountMemory(*slot->record, 1);
   return slot;
 }
@@ -81,7 +73,7 @@ const CachedRecord* RecordTable::Find(std::string_view key) {
   if (slot == records_.end()) {
     if (complete_) return nullptr;
     if (const CachedRecord* record = totals_.transient_record.get();
-        record != nullptr && totals_.transient_instance == instance_ && record->key() == key) {
+        record != nullptr && totals_.transient_instance == index_->instance() && record->key() == key) {
       return record->exists() ? record : nullptr;
     }
     slot = LoadFromIndex(key);
@@ -116,6 +108,7 @@ RecordPointer RecordTable::Set(RecordPointer record) {
       // A relocation replaces only the entry by key.
       const size_t bytes = previous->GetIndexBytes() / (record->equals_predecessor ? 2 : 1);
       totals_.index_garbage.AddReplacement(bytes, record->GetIndexBytes());
+      if (previous->IsMissingOrBlob()) replaced_records_.push_back(previous);
     }
     if (!previous->exists()) {
       record->predecessor = Predecessor::kAbsent;
@@ -159,8 +152,8 @@ void RecordTable::SortChanges(SortedChanges& sorted) {
 // A checkpoint may be committed to the index at any time during a scan. That is harmless, because the keys that it
 // changes count as uncommitted until HandleCommit, and their values in the index are ignored.
 template <typename Order>
-void RecordTable::MergeScan(SortedChanges& sorted, typename Order::Key first, std::string_view index_begin,
-                            std::string_view index_end, const Visitor& visit, ScanTrial* trial) {
+void RecordTable::MergeScan(SortedChanges& sorted, LogIndex first, IndexKeySpace space, const Visitor& visit,
+                            ScanTrial* trial) {
   SortChanges<Order>(sorted);
   const std::vector<const CachedRecord*>& records = sorted.records;
   auto change = std::ranges::lower_bound(records, first, {}, Order::GetKey);
@@ -185,9 +178,10 @@ void RecordTable::MergeScan(SortedChanges& sorted, typename Order::Key first, st
     more = visit(record);
     return more;
   };
+  IndexRange range = IndexRange::FromIndex(space, first);
   const bool is_complete =
-      index_.Scan(index_begin, index_end, visit_value, trial != nullptr ? DiskWait::kForbidden : DiskWait::kAllowed);
-  if (trial != nullptr) *trial = {!is_complete, std::string(index_begin), std::string(index_end), entry_count};
+      index_->ScanValues(range, visit_value, trial != nullptr ? DiskWait::kForbidden : DiskWait::kAllowed);
+  if (trial != nullptr) *trial = {!is_complete, std::move(range), entry_count};
   if (more && is_complete) visit_changes(nullptr);
 }
 
@@ -203,21 +197,18 @@ void RecordTable::ScanAllKeys(std::string_view prefix, const std::string& first,
     const CachedRecord& record = **change++;
     if (!record.superseded) more = visit(record.exists() ? record.Parse() : RecordView{.key = record.key()});
   };
-  std::string index_begin = MakeIndexKey(instance_, IndexKeySpace::kByKey, first);
-  std::string index_end = GetPrefixLimit(MakeIndexKey(instance_, IndexKeySpace::kByKey, prefix));
-  const size_t header_size = index_begin.size() - first.size();
+  IndexRange range{IndexKeySpace::kByKey, first, std::string(prefix)};
   size_t entry_count = 0;
-  const auto visit_entry = [&](std::string_view index_key, IndexValue value) {
+  const auto visit_entry = [&](std::string_view key, IndexValue value) {
     ++entry_count;
-    const std::string_view key = index_key.substr(header_size);
     while (more && change != changes.end() && (*change)->key() < key) visit_change();
     const bool is_changed = change != changes.end() && (*change)->key() == key;
     if (more && !is_changed) more = visit(value ? IndexedRecord::Parse(*value).record : RecordView{.key = key});
     return more;
   };
-  const bool is_complete = index_.ScanWithMarkers(index_begin, index_end, visit_entry,
-                                                  trial != nullptr ? DiskWait::kForbidden : DiskWait::kAllowed);
-  if (trial != nullptr) *trial = {!is_complete, std::move(index_begin), std::move(index_end), entry_count};
+  const bool is_complete =
+      index_->ScanEntries(range, visit_entry, trial != nullptr ? DiskWait::kForbidden : DiskWait::kAllowed);
+  if (trial != nullptr) *trial = {!is_complete, std::move(range), entry_count};
   while (more && is_complete && change != changes.end() && (*change)->key().starts_with(prefix)) visit_change();
 }
 
@@ -299,8 +290,7 @@ void RecordTable::Scan(const ScanQuery& query, const Visitor& visit, ScanTrial* 
 
 void RecordTable::ScanByIndex(LogIndex after_index, const Visitor& visit, ScanTrial* trial) {
   if (after_index >= counts_.max_index) return;
-  MergeScan<IndexOrder>(by_index_, after_index + 1, MakeIndexKey(instance_, IndexKeySpace::kByIndex, after_index + 1),
-                        MakeIndexLimit(instance_, IndexKeySpace::kByIndex), visit, trial);
+  MergeScan<IndexOrder>(by_index_, after_index + 1, IndexKeySpace::kByIndex, visit, trial);
 }
 
 void RecordTable::ScanMissing(LogIndex after_index, const Visitor& visit, ScanTrial* trial) {
@@ -308,8 +298,7 @@ void RecordTable::ScanMissing(LogIndex after_index, const Visitor& visit, ScanTr
   const LogIndex first = std::max(after_index + 1, missing_lower_bound_);
   bool finds_lowest = first == std::max<LogIndex>(missing_lower_bound_, 1);
   MergeScan<MissingOrder>(
-      missing_, first, MakeIndexKey(instance_, IndexKeySpace::kMissing, first),
-      MakeIndexLimit(instance_, IndexKeySpace::kMissing),
+      missing_, first, IndexKeySpace::kMissing,
       [&](const RecordView& record) {
         if (std::exchange(finds_lowest, false)) missing_lower_bound_ = record.position.index;
         // Its repair follows, and then needs no lookup in the index.
@@ -321,12 +310,63 @@ void RecordTable::ScanMissing(LogIndex after_index, const Visitor& visit, ScanTr
 
 std::shared_ptr<const ChangeList> RecordTable::FreezeChanges() {
   frozen_changes_ = std::make_shared<const ChangeList>(std::exchange(changes_, {}));
+  replaced_records_ = {};
   return frozen_changes_;
 }
 
 void RecordTable::HandleCommit() {
   frozen_changes_ = nullptr;
   by_index_ = by_key_ = missing_ = {};
+}
+
+void RecordTable::SplitChanges(const std::array<RecordTable*, 2>& children) {
+  // The last element stands for the shared keys.
+  const auto split_records = [&](const ChangeList& records) {
+    std::array<ChangeList, 3> parts;
+    for (const RecordPointer& record : records) {
+      const auto child = std::ranges::find_if(
+          children, [&](const RecordTable* table) { return table->index_->InheritsKey(record->key()); });
+      parts[child - children.begin()].push_back(record);
+    }
+    return parts;
+  };
+  std::array<ChangeList, 3> frozen = split_records(frozen_changes_ ? *frozen_changes_ : ChangeList());
+  std::array<ChangeList, 3> active = split_records(changes_);
+  std::array<ChangeList, 3> replaced = split_records(replaced_records_);
+  for (size_t side = 0; side < active.size(); ++side) {
+    RecordCounts difference;
+    for (const RecordPointer& record : active[side]) {
+      if (!record->superseded) difference.Add(*record, 1);
+    }
+    for (const RecordPointer& record : replaced[side]) difference.Add(*record, -1);
+    counts_.Add(difference, -1);
+    if (side == children.size()) break;
+    RecordTable& child = *children[side];
+    child.counts_.Add(difference, 1);
+    child.records_.reserve(frozen[side].size() + active[side].size());
+    for (const ChangeList* changes : {&frozen[side], &active[side]}) {
+      for (const RecordPointer& record : *changes) {
+        if (!record->superseded) child.CountMemory(*child.records_.emplace(record).first->record, 1);
+      }
+    }
+    child.frozen_changes_ = std::make_shared<const ChangeList>(std::move(frozen[side]));
+    child.changes_ = std::move(active[side]);
+    child.replaced_records_ = std::move(replaced[side]);
+    child.has_no_kept_locations_ = has_no_kept_locations_;
+    child.missing_lower_bound_ = missing_lower_bound_;
+  }
+}
+
+void RecordTable::SetSources(GroupIndex::Pointer index, const RecordCounts& source_counts) {
+  index_ = std::move(index);
+  counts_.Add(std::exchange(source_counts_, source_counts), -1);
+  counts_.Add(source_counts, 1);
+}
+
+RecordCounts RecordTable::GetOwnCounts() const {
+  RecordCounts counts = counts_;
+  counts.Add(source_counts_, -1);
+  return counts;
 }
 
 bool RecordTable::Evict(size_t step_count) {

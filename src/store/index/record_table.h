@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 #include <memory>
@@ -9,7 +10,7 @@
 #include "base/prefetch.h"
 #include "store/index/cached_record.h"
 #include "store/index/deleted_ranges.h"
-#include "store/index/record_index.h"
+#include "store/index/group_index.h"
 #include "store/store.h"
 
 namespace kaskade {
@@ -40,8 +41,13 @@ struct CacheTotals {
   RecordPointer transient_record;
 };
 
-// Stored with each checkpoint.
+// Stored with each checkpoint. It may also be the difference of two such values, modulo 2^64.
 struct RecordCounts {
+  // `sign` is 1 or -1. Neither call changes `max_index`.
+  void Add(const CachedRecord& record, int64_t sign);
+  void Add(const RecordCounts& other, int64_t sign);
+  uint64_t GetBlobCount() const { return missing_or_blob_count - missing_count; }
+
   LogIndex max_index = 0;  // No record of the group ever had a higher index.
   uint64_t missing_count = 0;
   uint64_t missing_or_blob_count = 0;
@@ -54,8 +60,7 @@ using ChangeList = std::vector<RecordPointer>;
 // How far a scan got without waiting for the disk.
 struct ScanTrial {
   bool needs_disk = false;
-  std::string index_begin;
-  std::string index_end;
+  IndexRange range;
   size_t index_entry_count = 0;
 };
 
@@ -66,8 +71,8 @@ class RecordTable {
   // Returns false to end the scan.
   using Visitor = std::function<bool(const RecordView&)>;
 
-  // `is_new` says that the index has no record of `instance`.
-  RecordTable(const RecordIndex& index, CacheTotals& totals, GroupInstance instance, RecordCounts counts, bool is_new);
+  // `counts` are those of the group's own instance. `is_new` says that `index` has no record.
+  RecordTable(GroupIndex::Pointer index, CacheTotals& totals, const RecordCounts& counts, bool is_new);
   RecordTable(const RecordTable&) = delete;
   RecordTable& operator=(const RecordTable&) = delete;
   ~RecordTable();
@@ -98,16 +103,31 @@ class RecordTable {
   // Store::ScanKeys.
   KeyScan ScanKeys(std::string_view prefix, std::string_view start_after, bool may_wait, const KeySelector& select);
 
+  // Has the next scans visit all tombstones again.
+  void ForgetDeletedRanges() { deleted_ranges_ = {}; }
+
   // Ends the active generation, and returns its changes. Requires: the previous one is committed.
   std::shared_ptr<const ChangeList> FreezeChanges();
   void HandleCommit();
+
+  // Gives the uncommitted changes to the new tables of `children`, apart from those of shared keys. The counts of this
+  // table then describe its instance as the running checkpoint leaves it.
+  void SplitChanges(const std::array<RecordTable*, 2>& children);
+  // `source_counts` are those of all sources of `index`.
+  void SetSources(GroupIndex::Pointer index, const RecordCounts& source_counts);
+  // The group's own instance and its changes. A change may subtract a record that is still in a source.
+  RecordCounts GetOwnCounts() const;
+  void AddToOwnCounts(const RecordCounts& difference) { counts_.Add(difference, 1); }
+
   // Returns the cached records, for destruction on another thread. The table may then only be destroyed.
   std::shared_ptr<void> TakeCachedRecords();
 
   // Continues the CLOCK sweep over at most `step_count` records. Returns true when it has passed the last one.
   bool Evict(size_t step_count);
 
+  // These are upper bounds while the group has sources, whose records all count.
   const RecordCounts& counts() const { return counts_; }
+  const GroupIndex::Pointer& index() const { return index_; }
 
  private:
   // Holds the key's hash, so that growing the table touches no record.
@@ -146,8 +166,7 @@ class RecordTable {
   template <typename Order>
   void SortChanges(SortedChanges& sorted);
   template <typename Order>
-  void MergeScan(SortedChanges& sorted, typename Order::Key first, std::string_view index_begin,
-                 std::string_view index_end, const Visitor& visit, ScanTrial* trial);
+  void MergeScan(SortedChanges& sorted, LogIndex first, IndexKeySpace space, const Visitor& visit, ScanTrial* trial);
   void ScanByIndex(LogIndex after_index, const Visitor& visit, ScanTrial* trial);
   void ScanMissing(LogIndex after_index, const Visitor& visit, ScanTrial* trial);
   // Visits the keys that start with `prefix`, from `first` on. An erased key has a record of kind kNoop.
@@ -157,9 +176,8 @@ class RecordTable {
   template <typename KeyVisitor>
   void ScanByKey(std::string_view prefix, std::string_view start_after, const KeyVisitor& visit, ScanTrial* trial);
 
-  const RecordIndex& index_;
+  GroupIndex::Pointer index_;
   CacheTotals& totals_;
-  const GroupInstance instance_;
   RecordCounts counts_;
 
   RecordSet records_;
@@ -172,16 +190,13 @@ class RecordTable {
 
   std::shared_ptr<const ChangeList> frozen_changes_;
   ChangeList changes_;
+  ChangeList replaced_records_;  // The missing or blob records of earlier generations that `changes_` replace.
+  RecordCounts source_counts_;   // Part of `counts_`.
   SortedChanges by_index_;
   SortedChanges by_key_;
   SortedChanges missing_;
   DeletedRanges deleted_ranges_;
   LogIndex missing_lower_bound_ = 0;  // Lets ScanMissing skip the index's deletion markers of repaired records.
 };
-
-// Returns the index's version of `key`, of kind kNoop if it has none, or null if that needs a forbidden wait.
-// Thread-safe.
-RecordPointer ReadIndexedRecord(const RecordIndex& index, GroupInstance instance, std::string_view key,
-                                DiskWait wait = DiskWait::kAllowed);
 
 }  // namespace kaskade

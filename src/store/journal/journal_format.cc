@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/status.h"
+#include "map/group_tree.h"
 #include "store/scrub/bit_correction.h"
 
 namespace kaskade {
@@ -41,6 +42,8 @@ bool VisitStoredFields(JournalOperation& operation, const Visitor& visit) {
       return visit_all(operation.index);
     case OperationKind::kDeleteGroup:
       return true;
+    case OperationKind::kFork:
+      return visit_all(operation.root_count);
     case OperationKind::kRegisterBlob:
     case OperationKind::kReleaseBlob:
       return visit_all(operation.request, operation.blob_size);
@@ -86,6 +89,8 @@ bool ExpandSurvivorRecord(JournalOperation& operation) {
 
 bool HasValidData(const JournalOperation& operation) {
   if (operation.kind == OperationKind::kInstallSnapshot) return Decode<GroupSnapshot>(operation.data).has_value();
+  if (operation.kind == OperationKind::kFork)
+    return operation.root_count != 0 && GroupTree{operation.root_count}.CanSplit(operation.group);
   if (!operation.HasRecord()) return true;
   const auto record = RecordView::Parse(operation.data);
   if (!record || (operation.payload_size != 0 && operation.payload_size != record->size)) return false;

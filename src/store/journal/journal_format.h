@@ -36,6 +36,7 @@ enum class OperationKind : uint8_t {
   kApplyAtPosition = 14,
   kCommittedSurvivor = 15,
   kSurvivorWithRecord = 16,  // Like kCommittedSurvivor, alone in a batch of a sorted segment.
+  kFork = 17,                // Needs kCommitProofFormatVersion.
 };
 
 // The union of the fields of all kinds. journal_format.cc lists those that each kind stores.
@@ -49,6 +50,7 @@ struct JournalOperation {
   Epoch term = 0;
   uint64_t unix_us = 0;
   uint64_t blob_size = 0;
+  uint32_t root_count = 0;  // Of the GroupTree of a fork.
   StatusCode result = StatusCode::kOk;
   bool missing = false;   // An entry without its inline payload, or a missing record.
   bool replaces = false;  // Whether an applied entry becomes its key's record.

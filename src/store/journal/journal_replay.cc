@@ -75,7 +75,7 @@ void PrefetchPredecessors(StoreState& state, Location start, const std::vector<S
         const GroupStorage* group = operation.HasRecord() ? state.FindGroup(operation.group) : nullptr;
         if (group == nullptr || !needs_lookups(*group)) continue;
         const std::string_view key = RecordView::ParseTrusted(operation.data).key;
-        state.index.PlanLookup(MakeIndexKey(group->header.instance, IndexKeySpace::kByKey, key), plan);
+        group->records.index()->PlanLookup(key, plan);
       }
     }
   }
@@ -214,6 +214,15 @@ class JournalReplay {
 
   bool CanRunAfterGap(const JournalOperation& operation) {
     const GroupId id = operation.group;
+    if (operation.kind == OperationKind::kFork) state_.tree = {operation.root_count};
+    // The lost batches held the forks that have created the group, or the deletions of its descendants.
+    while (const GroupStorage* ancestor = state_.FindAncestor(id)) {
+      const GroupId parent = ancestor->header.id;
+      state_.Execute({.kind = OperationKind::kFork, .group = parent, .root_count = state_.tree.root_count});
+      --state_.sequence;
+      PassLogStateToChildren(parent);
+    }
+    if (state_.FindGroup(id) == nullptr && !state_.ListLeaves(id).empty()) return false;
     if (operation.kind == OperationKind::kDeleteGroup) {
       result_.broken_logs.erase(id);
       result_.continued_logs.erase(id);
@@ -235,7 +244,17 @@ class JournalReplay {
       if (result_.continued_logs.contains(id) && !result_.broken_logs.contains(id)) return true;
       result_.broken_logs[id] = position;
     }
-    return operation.kind == OperationKind::kRegisterBlob;
+    if (operation.kind == OperationKind::kFork) PassLogStateToChildren(id);
+    return operation.kind == OperationKind::kRegisterBlob || operation.kind == OperationKind::kFork;
+  }
+
+  void PassLogStateToChildren(GroupId parent) {
+    const auto broken_log = result_.broken_logs.extract(parent);
+    const bool is_continued = result_.continued_logs.erase(parent) != 0;
+    for (const GroupId child : state_.tree.GetChildren(parent)) {
+      if (broken_log) result_.broken_logs[child] = broken_log.mapped();
+      if (is_continued) result_.continued_logs.insert(child);
+    }
   }
 
   static LogPosition GetLastPosition(const GroupStorage& group) {

@@ -22,15 +22,13 @@ struct Burst {
 };
 
 // Loads the sorted ones among about `max_bytes` of inline payloads after `after_index`. It reads no entry by key.
-Burst LoadPayloads(const StoreState& state, GroupInstance instance, LogIndex after_index, uint64_t max_bytes) {
+Burst LoadPayloads(const StoreState& state, const GroupIndex& group, LogIndex after_index, uint64_t max_bytes) {
   Burst burst;
   ReadPlan plan;
   std::map<SegmentId, Result<std::shared_ptr<File>>> files;
   const auto add_record = [&](std::string_view value) {
     const RecordView record = RecordView::ParseTrusted(value);
-    const PayloadLocator locator =
-        record.blob ? PayloadLocator()
-                    : state.index.FindLocator(MakeIndexKey(instance, IndexKeySpace::kByKey, record.key));
+    const PayloadLocator locator = record.blob ? PayloadLocator() : group.FindLocator(record.key).first;
     if (!locator.IsEmpty()) {
       const SegmentId id = locator.GetSegmentId();
       if (!files.contains(id)) files.emplace(id, File::Open(state.context.layout.GetSegmentPath(id)));
@@ -41,8 +39,7 @@ Burst LoadPayloads(const StoreState& state, GroupInstance instance, LogIndex aft
     if (burst.bytes >= max_bytes) burst.last_index = record.position.index;
     return burst.bytes < max_bytes;
   };
-  state.index.Scan(MakeIndexKey(instance, IndexKeySpace::kByIndex, after_index + 1),
-                   MakeIndexLimit(instance, IndexKeySpace::kByIndex), add_record);
+  group.ScanValues(IndexRange::FromIndex(IndexKeySpace::kByIndex, after_index + 1), add_record);
   plan.Load(state.context.readers);
   return burst;
 }
@@ -57,6 +54,7 @@ void RebuildReader::PrefetchRange(GroupId group_id, LogIndex first_index, LogInd
   Stream* stream = FindStream(group->header.instance, first_index);
   if (stream == nullptr) stream = AddStream(group->header.instance, first_index);
   if (stream == nullptr) return done();
+  stream->group_index = group->records.index();
   if (!stream->is_queued) stream->loaded_index = std::max(stream->loaded_index, first_index - 1);
   stream->requested_index = std::max(stream->requested_index, last_index);
   stream->waiters.emplace(last_index, std::move(done));
@@ -118,9 +116,9 @@ void RebuildReader::StartNextBurst() {
 void RebuildReader::StartStreamBurst(Stream& stream) {
   state_.context.RunInBackground(
       state_.context.blob_readers,
-      [this, instance = stream.instance, after_index = stream.loaded_index,
+      [this, group = stream.group_index, after_index = stream.loaded_index,
        max_bytes = std::min(credit_bytes_, kBurstBytes)] {
-        return LoadPayloads(state_, instance, after_index, max_bytes);
+        return LoadPayloads(state_, *group, after_index, max_bytes);
       },
       [this, &stream](Burst burst) {
         is_running_ = stream.is_queued = false;
@@ -138,7 +136,7 @@ void RebuildReader::StartStreamBurst(Stream& stream) {
 void RebuildReader::PrefetchBlob(GroupId group_id, RequestId blob, uint64_t offset, std::function<void()> done) {
   const GroupStorage* group = state_.FindGroup(group_id);
   if (group == nullptr || state_.context.is_in_memory) return done();
-  const BlobWindow window{{group->header.instance, blob}, offset / kBurstBytes * kBurstBytes};
+  const BlobWindow window{{group->blob_instance, blob}, offset / kBurstBytes * kBurstBytes};
   if (std::ranges::count(loaded_windows_, window) != 0) return done();
   if (blob_requests_.empty()) queue_.push_back(nullptr);
   blob_requests_.push_back({window, std::move(done)});

@@ -27,6 +27,7 @@ class RebuildReader {
   // The requests of one reader of a group, whose indexes ascend.
   struct Stream {
     GroupInstance instance = 0;
+    GroupIndex::Pointer group_index;  // As of its latest request.
     LogIndex first_index = 0;         // A request before it is of another stream.
     LogIndex loaded_index = 0;        // UINT64_MAX at the end of the index.
     LogIndex requested_index = 0;     // The highest so far.

@@ -28,12 +28,16 @@ void CommitProofs::AddPosition(GroupId group, LogPosition position) {
   range = {std::min(range.first, position.index), std::max(range.last, position.index)};
 }
 
-CommitProofs::Verdict CommitProofs::JudgeEntry(GroupId group, LogPosition position) const {
-  const auto own = committed_ranges_.find({group, position.term});
-  const bool is_committed = own != committed_ranges_.end() && own->second.last >= position.index;
-  const bool is_replaced = std::any_of(committed_ranges_.upper_bound({group, position.term}),
-                                       committed_ranges_.upper_bound({group, UINT64_MAX}),
-                                       [&](const auto& later) { return later.second.first <= position.index; });
+CommitProofs::Verdict CommitProofs::JudgeEntry(std::span<const GroupId> groups, LogPosition position) const {
+  bool is_committed = false;
+  bool is_replaced = false;
+  for (const GroupId group : groups) {
+    const auto own = committed_ranges_.find({group, position.term});
+    is_committed |= own != committed_ranges_.end() && own->second.last >= position.index;
+    is_replaced |= std::any_of(committed_ranges_.upper_bound({group, position.term}),
+                               committed_ranges_.upper_bound({group, UINT64_MAX}),
+                               [&](const auto& later) { return later.second.first <= position.index; });
+  }
   // Both hold for an entry of a history that the group has abandoned.
   if (is_committed == is_replaced) return Verdict::kUnproven;
   return is_committed ? Verdict::kCommitted : Verdict::kDiscarded;

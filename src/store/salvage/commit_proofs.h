@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "store/journal/journal_format.h"
 
@@ -20,8 +21,8 @@ class CommitProofs {
   void AddOperation(const JournalOperation& operation);
   void AddSnapshot(GroupId group, const GroupSnapshot& snapshot);
 
-  // Requires: `position.term` is not 0.
-  Verdict JudgeEntry(GroupId group, LogPosition position) const;
+  // `groups` are a group and its ancestors, whose history it continues. Requires: `position.term` is not 0.
+  Verdict JudgeEntry(std::span<const GroupId> groups, LogPosition position) const;
 
  private:
   struct IndexRange {

@@ -4,11 +4,15 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/status.h"
+#include "kaskade/batch.h"
+#include "store/blob/blob_recovery.h"
 #include "store/blob/pack_store.h"
+#include "store/fork.h"
 #include "store/reserved_groups.h"
 #include "store/salvage/unclaimed_payloads.h"
 #include "store/unproven_versions.h"
@@ -22,62 +26,90 @@ bool HasPayload(const RecordView& record) {
 
 bool ChangesKey(EntryKind kind) { return kind == EntryKind::kPut || kind == EntryKind::kDelete; }
 
-bool WasSkipped(const ReplayedJournal& journal, const JournalOperation& operation, Sequence sequence) {
-  return sequence >= journal.first_lost_sequence && journal.broken_logs.contains(operation.group);
+bool WasSkipped(const ReplayedJournal& journal, const GroupStorage& group, Sequence sequence) {
+  return sequence >= journal.first_lost_sequence && journal.broken_logs.contains(group.header.id);
 }
 
 // After a gap the replay runs the registration of a repaired blob, but not the operations on its record. The blob would
 // expire as unused.
-void UnregisterUsedBlobs(GroupStorage& group) {
-  if (group.unused_blobs.empty()) return;
-  std::vector<std::pair<std::string, RequestId>> users;
-  group.records.Scan({.limit = SIZE_MAX}, [&](const RecordView& record) {
-    if (record.blob && group.unused_blobs.contains(*record.blob)) users.emplace_back(record.key, *record.blob);
-    return true;
-  });
-  for (const auto& [key, blob] : users) {
-    if (!group.records.Find(key)->missing) group.unused_blobs.erase(blob);
-  }
+void UnregisterUsedBlobs(StoreState& state, GroupInstance blob_instance) {
+  std::set<RequestId> unused_blobs = state.ListClaimedBlobs(blob_instance);
+  EraseUsedBlobs(state, blob_instance, unused_blobs);
+  for (GroupStorage* group : state.ListRelatives(blob_instance))
+    std::erase_if(group->unused_blobs, [&](const auto& claim) { return !unused_blobs.contains(claim.first); });
 }
 
 }  // namespace
 
 Status RecordSalvage::LoadCheckpoint(LoadedIndex& loaded) {
-  std::ranges::sort(loaded.checkpoint.groups, {}, [](const SavedGroup& group) { return group.header.instance; });
   lost_keys_ = loaded.lost_keys;
-  std::vector<GroupInstance> rebuilt_instances;
-  std::map<GroupId, std::vector<RecordPointer>> records;
+  std::set<GroupInstance> damaged_instances;
+  std::map<GroupInstance, std::vector<RecordPointer>> records;  // Of the instances that have lost entries.
+  const auto check_instance = [&](GroupInstance instance, RecordCounts& counts) {
+    const auto has_lost = [&](IndexKeySpace space) {
+      return counts.max_index != 0 && lost_keys_.Overlaps(instance, space);
+    };
+    if (has_lost(IndexKeySpace::kByIndex) && has_lost(IndexKeySpace::kByKey)) damaged_instances.insert(instance);
+    if (has_lost(IndexKeySpace::kByIndex) || has_lost(IndexKeySpace::kByKey) || has_lost(IndexKeySpace::kMissing)) {
+      has_unlocated_payloads_ |= has_lost(IndexKeySpace::kByKey);
+      records[instance] = CollectRecords(instance);
+      counts = {.max_index = counts.max_index};
+    }
+  };
+  std::set<GroupInstance> sources;
   for (SavedGroup& group : loaded.checkpoint.groups) {
     const GroupInstance instance = group.header.instance;
     const size_t lost_chunk_count = std::erase_if(group.header.result_chunks, [&](const ResultChunk& chunk) {
       return !loaded.result_chunks.contains({instance, chunk.id});
     });
-    const auto has_lost = [&](IndexKeySpace space) {
-      return group.counts.max_index != 0 && lost_keys_.Overlaps(instance, space);
-    };
-    if (lost_chunk_count != 0 || (has_lost(IndexKeySpace::kByIndex) && has_lost(IndexKeySpace::kByKey))) {
-      damaged_instances_.insert(instance);
-    }
-    if (has_lost(IndexKeySpace::kByIndex) || has_lost(IndexKeySpace::kByKey) || has_lost(IndexKeySpace::kMissing)) {
-      has_unlocated_payloads_ |= has_lost(IndexKeySpace::kByKey);
-      rebuilt_instances.push_back(instance);
-      records[group.header.id] = CollectRecords(instance);
-      group.counts = {.max_index = group.counts.max_index};
+    if (lost_chunk_count != 0) damaged_instances.insert(instance);
+    check_instance(instance, group.counts);
+    if (group.inheritance) sources.insert(group.inheritance->sources.begin(), group.inheritance->sources.end());
+  }
+  if (loaded.checkpoint.forks) {
+    for (RetiredInstance& retired : loaded.checkpoint.forks->retired_instances) {
+      if (!retired.is_separated && sources.contains(retired.instance)) check_instance(retired.instance, retired.counts);
     }
   }
-  state_.index.HideRecords(std::move(rebuilt_instances));
+  const auto rebuilt_instances = std::views::keys(records);
+  state_.index.HideRecords({rebuilt_instances.begin(), rebuilt_instances.end()});
   for (SavedSegment& segment : loaded.checkpoint.segments) segment.live_bytes = 0;
   state_.LoadCheckpoint(loaded.checkpoint);
   KASKADE_RETURN_IF_ERROR(CountLiveBytes());
-  for (auto& [id, group_records] : records) {
-    for (const RecordPointer& record : std::exchange(group_records, {})) {
-      const RecordView view = record->Parse();
-      const bool is_found_blob = view.blob && record->missing && FindBlob(*state_.FindGroup(id), *view.blob);
-      SetRecord(id, view.encoded, record->missing && !is_found_blob, record->location);
-    }
+  for (const auto& [id, group] : state_.groups) {
+    const auto is_damaged = [&](GroupInstance instance) { return damaged_instances.contains(instance); };
+    if (is_damaged(group->header.instance) || std::ranges::any_of(group->records.index()->sources(), is_damaged))
+      MarkDamaged(*group);
+    for (const RecordPointer& record : std::exchange(records[group->header.instance], {}))
+      RestoreRecord(*group, *record);
   }
+  for (const auto& [instance, retired] : state_.retired_instances | std::views::reverse)
+    DistributeRecords(retired, std::exchange(records[instance], {}));
   return {};
 }
+
+// If both key spaces have lost deletion markers, the source shows records again that have moved and may be outdated.
+void RecordSalvage::DistributeRecords(const RetiredInstance& source, const std::vector<RecordPointer>& records) {
+  for (const RecordPointer& record : records) {
+    if (IsSharedKey(record->key())) continue;
+    GroupStorage* owner = state_.FindOwner(source.group, record->key());
+    if (owner != nullptr && std::ranges::count(owner->records.index()->sources(), source.instance) != 0) {
+      if (owner->records.Find(record->key()) == nullptr) RestoreRecord(*owner, *record);
+    } else if (const RecordView view = record->Parse(); record->has_blob) {
+      // Its group was deleted.
+      state_.released_blobs[state_.newly_released_blobs.emplace_back(BlobKey{source.blob_instance, *view.blob})] = {
+          view.size};
+    }
+  }
+}
+
+void RecordSalvage::RestoreRecord(GroupStorage& group, const CachedRecord& record) {
+  const RecordView view = record.Parse();
+  const bool is_found_blob = view.blob && record.missing && FindBlob(group, *view.blob);
+  SetRecord(group.header.id, view.encoded, record.missing && !is_found_blob, record.location);
+}
+
+void RecordSalvage::MarkDamaged(GroupStorage& group) { has_damaged_groups_ = group.is_salvaged_with_loss = true; }
 
 // Outside `lost_keys_`, the key space kByKey is right. Inside, the location of a payload is unknown or may be outdated.
 std::vector<RecordPointer> RecordSalvage::CollectRecords(GroupInstance instance) const {
@@ -117,9 +149,14 @@ Status RecordSalvage::CountLiveBytes() {
   const auto add_payload = [&](const RecordView& record, Location location) {
     state_.segments.AddLiveBytes(GetSegment(location), GetChargedBytes(location, record));
   };
-  std::vector<GroupInstance> instances = state_.checkpointed_deleted_instances;
+  std::set<GroupInstance> instances(state_.checkpointed_deleted_instances.begin(),
+                                    state_.checkpointed_deleted_instances.end());
+  for (const auto& [instance, retired] : state_.retired_instances) {
+    instances.insert(instance);
+    if (retired.is_separated) instances.erase(instance);
+  }
   for (const auto& [id, group] : state_.groups) {
-    instances.push_back(group->header.instance);
+    instances.insert(group->header.instance);
     for (const TailEntry& entry : group->tail) add_payload(entry.record->Parse(), entry.record->location);
   }
   for (const GroupInstance instance : instances) {
@@ -136,7 +173,7 @@ Status RecordSalvage::CountLiveBytes() {
 std::map<GroupId, LogPosition> RecordSalvage::ListDamagedLogEnds() const {
   std::map<GroupId, LogPosition> log_ends;
   for (const auto& [id, group] : state_.groups) {
-    if (!damaged_instances_.contains(group->header.instance)) continue;
+    if (!group->is_salvaged_with_loss) continue;
     const GroupSnapshot& snapshot = group->header.snapshot;
     const LogPosition last = group->tail.empty() ? snapshot.applied : group->tail.back().record->Parse().position;
     // The records of a catch-up or a rebuild are past the end of the log.
@@ -152,7 +189,7 @@ Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index
   if (journal.has_lost_batches || has_damaged_groups()) KASKADE_RETURN_IF_ERROR(CollectProofs());
   for (const auto& [id, group] : state_.groups) {
     const auto last = journal.broken_logs.find(id);
-    if (has_lost_index) damaged_instances_.insert(group->header.instance);
+    if (has_lost_index) MarkDamaged(*group);
     if (last != journal.broken_logs.end()) {
       ReplaceLog(*group, last->second);
     } else if (journal.has_lost_batches && !journal.continued_logs.contains(id) && HasUnprovenTail(*group)) {
@@ -161,9 +198,11 @@ Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index
   }
   if (journal.has_lost_batches || has_unlocated_payloads_)
     KASKADE_RETURN_IF_ERROR(ScanSegments(journal, has_lost_index));
+  for (const auto& [blob_instance, counts] : state_.CountRecordsByBlobInstance()) {
+    if (journal.has_lost_batches) UnregisterUsedBlobs(state_, blob_instance);
+  }
   for (const auto& [id, group] : state_.groups) {
-    if (journal.has_lost_batches) UnregisterUsedBlobs(*group);
-    if (!damaged_instances_.contains(group->header.instance)) continue;
+    if (!group->is_salvaged_with_loss) continue;
     EraseDuplicateIndexes(*group);
     spdlog::error("store: group {} may lack records, and counts again once it has been compared with a peer", id);
     group->header.snapshot.lineage = kDamagedLineage;
@@ -180,25 +219,33 @@ std::set<SegmentId> RecordSalvage::ListSegments() const {
 void RecordSalvage::CommitUnprovenVersions() {
   for (auto next = unproven_versions_.begin(); next != unproven_versions_.end(); ++next) {
     const auto& [id, key, index, term] = next->first;
-    GroupStorage& group = *state_.FindGroup(id);
-    const CachedRecord* current = group.records.Find(key);
-    if (current != nullptr && current->index >= index) continue;
     // A survivor is the moved payload of the entry with its key and index, which sorts after it.
     const auto entry = std::next(next);
     if (term == 0 && entry != unproven_versions_.end() && entry->first < std::tuple(id, key, index + 1, Epoch{0}))
       continue;
-    const GroupStorage* list = state_.FindGroup(kUnprovenGroup);
-    const LogIndex list_index = (list != nullptr ? list->records.counts().max_index : 0) + 1;
-    state_.Commit({.kind = OperationKind::kSetRecord,
-                   .group = kUnprovenGroup,
-                   .data = Encode(MakeUnprovenRecord(id, next->second->Parse().ToRecord(), list_index))});
+    for (GroupStorage* group : ListOwners(id, key)) {
+      const CachedRecord* current = group->records.Find(key);
+      if (current != nullptr && current->index >= index) continue;
+      const GroupStorage* list = state_.FindGroup(kUnprovenGroup);
+      const LogIndex list_index = (list != nullptr ? list->records.counts().max_index : 0) + 1;
+      state_.Commit(
+          {.kind = OperationKind::kSetRecord,
+           .group = kUnprovenGroup,
+           .data = Encode(MakeUnprovenRecord(group->header.id, next->second->Parse().ToRecord(), list_index))});
+    }
   }
+}
+
+CommitProofs::Verdict RecordSalvage::JudgeEntry(const GroupStorage& group, LogPosition position) const {
+  std::vector<GroupId> groups;
+  for (std::optional<GroupId> id = group.header.id; id; id = state_.FindParent(*id)) groups.push_back(*id);
+  return proofs_.JudgeEntry(groups, position);
 }
 
 bool RecordSalvage::HasUnprovenTail(const GroupStorage& group) const {
   return std::ranges::any_of(group.tail, [&](const TailEntry& entry) {
     return ChangesKey(entry.record->kind) &&
-           proofs_.JudgeEntry(group.header.id, entry.record->Parse().position) != CommitProofs::Verdict::kCommitted;
+           JudgeEntry(group, entry.record->Parse().position) != CommitProofs::Verdict::kCommitted;
   });
 }
 
@@ -264,7 +311,7 @@ void RecordSalvage::ReplaceLog(GroupStorage& group, LogPosition last) {
   GroupSnapshot snapshot = group.header.snapshot;
   snapshot.applied = last;
   snapshot.lineage = kDamagedLineage;
-  damaged_instances_.insert(group.header.instance);
+  MarkDamaged(group);
   Execute({.kind = OperationKind::kInstallSnapshot, .group = group.header.id, .data = Encode(snapshot)});
   for (const TailEntry& entry : tail) {
     SalvageRecord(group, entry.record->Parse(), entry.record->location, /*may_be_newest=*/true);
@@ -280,9 +327,12 @@ Status RecordSalvage::MoveUnknownBlobs() {
   auto directories = ListDirectory(layout.blobs());
   if (!directories.ok()) return directories.status();
   const auto is_known = [this](GroupInstance instance) {
-    return instance == kUnknownInstance || state_.FindInstance(instance) != nullptr ||
+    const auto is_deleted = [&](const DeletedGroup& group) { return group.index->instance() == instance; };
+    const auto has_blobs = [&](const auto& item) { return item.second.blob_instance == instance; };
+    return instance == kUnknownInstance || !state_.ListRelatives(instance).empty() ||
            std::ranges::count(state_.checkpointed_deleted_instances, instance) != 0 ||
-           std::ranges::count(state_.deleted_groups, instance, &DeletedGroup::instance) != 0;
+           std::ranges::any_of(state_.deleted_groups, is_deleted) ||
+           std::ranges::any_of(state_.retired_instances, has_blobs);
   };
   for (const GroupInstance instance : context_.packs->ListInstances()) {
     if (is_known(instance)) continue;
@@ -300,32 +350,56 @@ Status RecordSalvage::MoveUnknownBlobs() {
 
 void RecordSalvage::SalvageOperation(const JournalOperation& operation, Sequence sequence,
                                      const ReplayedJournal& journal, bool has_lost_index) {
-  const bool is_survivor = operation.IsSurvivor();
-  if (is_survivor && has_lost_index && state_.FindGroup(operation.group) == nullptr) {
-    state_.Execute({.kind = OperationKind::kPurgeTombstones, .group = operation.group});  // Only creates it.
-    damaged_instances_.insert(state_.sequence);
+  const auto may_lack_records = [](const GroupStorage& group) {
+    return group.records.counts().missing_count != 0 || group.is_salvaged_with_loss;
+  };
+  if (operation.IsSurvivor()) {
+    if (has_lost_index) CreateOwner(operation.group, operation.data);
+    GroupStorage* group = state_.FindOwner(operation.group, operation.data);
+    if (group != nullptr && may_lack_records(*group))
+      SalvageSurvivor(*group, operation, has_lost_index || IsRecordLost(*group, operation.data));
+    return;
   }
-  GroupStorage* group = state_.FindGroup(operation.group);
-  if (group == nullptr) return;
-  if (group->records.counts().missing_count == 0 && !damaged_instances_.contains(group->header.instance)) return;
-  if (is_survivor) {
-    SalvageSurvivor(*group, operation, has_lost_index || IsRecordLost(*group, operation.data));
-  } else if (operation.HasRecord() && sequence >= group->header.instance) {
-    const auto salvage_record = [&](std::string_view encoded, Location location) {
-      const RecordView record = RecordView::ParseTrusted(encoded);
+  if (!operation.HasRecord()) return;
+  const auto salvage_record = [&](std::string_view encoded, Location location) {
+    const RecordView record = RecordView::ParseTrusted(encoded);
+    for (GroupStorage* group : ListOwners(operation.group, record.key)) {
+      // The blob instance is the sequence at which the store has created the group or its first ancestor.
+      if (!may_lack_records(*group) || sequence < group->blob_instance) continue;
       SalvageRecord(*group, record, location,
-                    has_lost_index || WasSkipped(journal, operation, sequence) || IsRecordLost(*group, record.key));
-    };
-    salvage_record(operation.data, operation.location);
-    if (!operation.side_records) return;
-    for (const std::string& encoded : *operation.side_records) salvage_record(encoded, 0);
+                    has_lost_index || WasSkipped(journal, *group, sequence) || IsRecordLost(*group, record.key));
+    }
+  };
+  salvage_record(operation.data, operation.location);
+  if (!operation.side_records) return;
+  for (const std::string& encoded : *operation.side_records) salvage_record(encoded, 0);
+}
+
+void RecordSalvage::CreateOwner(GroupId id, std::string_view key) {
+  while (const GroupStorage* ancestor = state_.FindAncestor(id))
+    state_.Execute({.kind = OperationKind::kFork, .group = ancestor->header.id, .root_count = state_.tree.root_count});
+  if (state_.FindOwner(id, key) != nullptr) return;
+  const GroupTree tree = state_.tree;
+  while (!state_.ListLeaves(id).empty()) {
+    if (!tree.ContainsHash(id, GetKeyHash(key))) return;
+    id = tree.GetGroupAtDepth(GetKeyHash(key), tree.GetDepth(id) + 1);
   }
+  state_.Execute({.kind = OperationKind::kPurgeTombstones, .group = id});  // Only creates it.
+  MarkDamaged(*state_.FindGroup(id));
+}
+
+std::vector<GroupStorage*> RecordSalvage::ListOwners(GroupId id, std::string_view key) const {
+  if (IsSharedKey(key)) return state_.ListLeaves(id);
+  GroupStorage* owner = state_.FindOwner(id, key);
+  return owner != nullptr ? std::vector{owner} : std::vector<GroupStorage*>();
 }
 
 bool RecordSalvage::IsRecordLost(const GroupStorage& group, std::string_view key) const {
-  const GroupInstance instance = group.header.instance;
-  return damaged_instances_.contains(instance) &&
-         lost_keys_.Contains(MakeIndexKey(instance, IndexKeySpace::kByKey, key));
+  const auto has_lost_key = [&](GroupInstance instance) {
+    return lost_keys_.Contains(MakeIndexKey(instance, IndexKeySpace::kByKey, key));
+  };
+  return group.is_salvaged_with_loss &&
+         (has_lost_key(group.header.instance) || std::ranges::any_of(group.records.index()->sources(), has_lost_key));
 }
 
 // Outside sorted segments, a survivor has only the key, index and checksum of its record. If that is lost, one without
@@ -359,7 +433,7 @@ void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record,
   // The node's own records are in no log.
   if (!is_current && !is_committed_survivor && IsPlacementGroup(group.header.id)) {
     using enum CommitProofs::Verdict;
-    const auto verdict = record.position.term == 0 ? kUnproven : proofs_.JudgeEntry(group.header.id, record.position);
+    const auto verdict = record.position.term == 0 ? kUnproven : JudgeEntry(group, record.position);
     if (verdict == kUnproven) AddUnprovenVersion(group, record);
     if (verdict != kCommitted) return;
   }
@@ -370,7 +444,7 @@ void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record,
 }
 
 bool RecordSalvage::FindBlob(const GroupStorage& group, RequestId blob) {
-  const BlobKey key{group.header.instance, blob};
+  const BlobKey key{group.blob_instance, blob};
   return !state_.released_blobs.contains(key) && state_.unknown_blobs.MoveToInstance(key);
 }
 

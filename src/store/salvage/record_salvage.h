@@ -27,13 +27,17 @@ class RecordSalvage {
   // Lists the unproven versions in kUnprovenGroup. Call it once the journal takes operations.
   void CommitUnprovenVersions();
 
-  bool has_damaged_groups() const { return !damaged_instances_.empty(); }
+  bool has_damaged_groups() const { return has_damaged_groups_; }
   bool has_unlocated_payloads() const { return has_unlocated_payloads_; }
   // Returns an upper bound for the positions in each group that LoadCheckpoint found damaged. Call it before Finish.
   std::map<GroupId, LogPosition> ListDamagedLogEnds() const;
 
  private:
   std::vector<RecordPointer> CollectRecords(GroupInstance instance) const;
+  // Gives the `records` of a source that has lost entries to the groups that own them.
+  void DistributeRecords(const RetiredInstance& source, const std::vector<RecordPointer>& records);
+  void RestoreRecord(GroupStorage& group, const CachedRecord& record);
+  void MarkDamaged(GroupStorage& group);
   Status CountLiveBytes();
 
   // Salvages the entries of the tail into the applied state, and makes the group a damaged one at `last`.
@@ -43,6 +47,7 @@ class RecordSalvage {
   std::set<SegmentId> ListSegments() const;
   // Whether the tail has a put or a delete without proof, which a lost batch may have dropped.
   bool HasUnprovenTail(const GroupStorage& group) const;
+  CommitProofs::Verdict JudgeEntry(const GroupStorage& group, LogPosition position) const;
   Status CollectProofs();
   Status ScanSegments(const ReplayedJournal& journal, bool has_lost_index);
   // Leaves the records of one entry for each index. Those of a lower term are of another history, and count as
@@ -51,6 +56,10 @@ class RecordSalvage {
   void AddUnprovenVersion(GroupStorage& group, const RecordView& record);
   void SalvageOperation(const JournalOperation& operation, Sequence sequence, const ReplayedJournal& journal,
                         bool has_lost_index);
+  // Makes sure that some group owns `key`, whose survivor names `id`, although the index and the forks are lost.
+  void CreateOwner(GroupId id, std::string_view key);
+  // Returns the groups that a record of `key` belongs to, which was written by `id`.
+  std::vector<GroupStorage*> ListOwners(GroupId id, std::string_view key) const;
   void SalvageSurvivor(GroupStorage& group, const JournalOperation& operation, bool may_be_newest);
   // Uses the inline payload at `location` or the blob of `record` if the group lacks it. If `may_be_newest`, also uses
   // `record` unless the group has a newer version of its key. Only a survivor needs `is_committed_survivor`.
@@ -66,7 +75,7 @@ class RecordSalvage {
 
   StoreState& state_;
   StoreContext& context_;
-  std::set<GroupInstance> damaged_instances_;
+  bool has_damaged_groups_ = false;
   LostKeys lost_keys_;
   CommitProofs proofs_;
   std::map<std::tuple<GroupId, std::string, LogIndex, Epoch>, RecordPointer>

@@ -115,6 +115,7 @@ class SalvageTest : public StoreFixture {
     fs::copy(options_.directory, root_ / "original", fs::copy_options::recursive);
     // Without checkpoints and garbage collection, only the test changes the index.
     options_.checkpoint_records = 1'000'000;
+    options_.separation_records = 0;
     options_.tolerated_garbage_bytes = 1 << 30;
     options_.on_failure = [](StoreFailure failure, const std::string& /*message*/) {
       if (failure == StoreFailure::kDamaged) throw IndexDamage();
@@ -138,7 +139,7 @@ class SalvageTest : public StoreFixture {
     try {
       Reopen();
       std::string state = DescribeStore(*store_, false);
-      for (GroupId group = 0; group < kWorkloadGroupCount; ++group) store_->ScanByKey(group, "", "", SIZE_MAX);
+      for (GroupId group = 0; group < kWorkloadGroupIdLimit; ++group) store_->ScanByKey(group, "", "", SIZE_MAX);
       return state;
     } catch (const IndexDamage&) {
       ++identity_.boot_count;
@@ -161,7 +162,7 @@ class SalvageTest : public StoreFixture {
   StoreIdentity identity_;
 };
 
-enum class StoreLayout : uint8_t { kPlain, kCompressedIndex, kSortedSegments };
+enum class StoreLayout : uint8_t { kPlain, kCompressedIndex, kSortedSegments, kForkedGroups };
 
 // A store after random mutations, with several runs, survivor segments and a journal to replay.
 class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInterface<StoreLayout> {
@@ -172,17 +173,40 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
     options_.checkpoint_records = 60;
     options_.segment_bytes = 8 << 10;
     if (sorts) UseFrequentSorts();
+    const bool forks = GetParam() == StoreLayout::kForkedGroups;
+    options_.separation_records = 1;
     Reopen();
+    if (forks) workload_.EnableForks(60);
     for (int step = 0; step < 600; ++step) {
       workload_.Mutate();
-      const std::string state = workload_.DescribeModel(false);
-      for (GroupId group = 0; group < kWorkloadGroupCount; ++group) histories_[group].Add(SelectGroup(state, group));
+      AddToHistories();
+      // These are in the last run and in the journal that a start replays.
+      if (forks && (step == 480 || step == 580)) {
+        workload_.Fork(*std::ranges::min_element(workload_.groups()));
+        AddToHistories();
+      }
       if (step % 5 == 0) store_.Sync();
       if (sorts) store_.SkipTime(50ms);
     }
     EXPECT_EQ(HasSortedSegment(), sorts);
     expected_ = workload_.DescribeModel(false);
     SaveOriginal();
+  }
+
+  // A salvage may fork an earlier state of a group, so each state also enters the histories of all descendants.
+  void AddToHistories() {
+    MemoryImage image = workload_.GetModelImage();
+    std::vector<GroupId> groups = workload_.groups();
+    while (!groups.empty()) {
+      MemoryStore store(image);
+      const std::string state = DescribeStore(store, false);
+      for (const GroupId group : std::exchange(groups, {})) {
+        histories_[group].Add(SelectGroup(state, group));
+        if (GetParam() != StoreLayout::kForkedGroups || kWorkloadTree.GetDepth(group) == kMaxWorkloadDepth) continue;
+        image.ForkGroup(group, kWorkloadTree);
+        std::ranges::copy(kWorkloadTree.GetChildren(group), std::back_inserter(groups));
+      }
+    }
   }
 
   // Runs `damage` on a copy of the original, and returns the state that the store then opens with.
@@ -201,7 +225,7 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
     const std::string state = OpenDamaged(damage);
     ASSERT_FALSE(has_reported_loss_);
     ASSERT_EQ(store_->GetIdentity().store_id, identity_.store_id);
-    for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
+    for (GroupId group = 0; group < kWorkloadGroupIdLimit; ++group) {
       ASSERT_EQ(SelectGroup(state, group), SelectGroup(expected_, group));
     }
     ASSERT_LE(VerifyPayloads(store_), may_lose_payloads ? 1 : 0);
@@ -213,19 +237,22 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
                      const std::function<bool(const std::string&, GroupId)>& is_right) {
     const std::string state = OpenDamaged(damage);
     ASSERT_EQ(store_->GetIdentity().store_id != identity_.store_id, damages_journal_ && has_reported_loss_);
-    for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
+    for (GroupId group = 0; group < kWorkloadGroupIdLimit; ++group) {
       ASSERT_TRUE(IsDamagedGroup(state, group) ? has_reported_loss_ : is_right(state, group)) << state << expected_;
       std::vector<ObjectRecord> puts = store_->ScanByIndex(group, 0, SIZE_MAX);
       ASSERT_TRUE(HasOneEntryForEachIndex(puts)) << state;
       std::erase_if(puts, [](const ObjectRecord& record) { return record.kind != EntryKind::kPut; });
       std::ranges::sort(puts, {}, &ObjectRecord::key);
       ASSERT_EQ(puts, store_->ScanByKey(group, "", "", SIZE_MAX));
-      ASSERT_EQ(store_->ScanMissing(group, 0, SIZE_MAX).size(), store_->GetMissingCount(group));
+      CountMissingPuts(*store_, group);
+      const bool is_stored = !SelectGroup(state, group).empty();
+      for (GroupId id = group; is_stored && !kWorkloadTree.IsRoot(id); id = kWorkloadTree.GetParent(id))
+        ASSERT_EQ(SelectGroup(state, kWorkloadTree.GetParent(id)), "") << "group " << group << " is stored too";
     }
     const uint64_t boot_count = store_->GetIdentity().boot_count;
     const std::string next_state = ReopenAndDescribe();
     ASSERT_EQ(store_->GetIdentity().boot_count, boot_count + 1);
-    for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
+    for (GroupId group = 0; group < kWorkloadGroupIdLimit; ++group) {
       ASSERT_EQ(SelectGroup(next_state, group), SelectGroup(state, group));
     }
     VerifyPayloads(store_, workload_.written_puts());
@@ -318,7 +345,7 @@ TEST_P(RandomStoreSalvageTest, LostPartOfJournalIsReportedOrCostsOnlyPayloads) {
 
 INSTANTIATE_TEST_SUITE_P(Layouts, RandomStoreSalvageTest,
                          testing::Values(StoreLayout::kPlain, StoreLayout::kCompressedIndex,
-                                         StoreLayout::kSortedSegments));
+                                         StoreLayout::kSortedSegments, StoreLayout::kForkedGroups));
 
 // Three groups with kKeyCount objects and a blob each, all in one run file of several parity stripes.
 class LargeIndexSalvageTest : public SalvageTest {

@@ -26,10 +26,10 @@ Status VisitOperations(StoreState& state, SegmentId segment,
 Status FindUnclaimedPayloads(StoreState& state) {
   if (std::ranges::none_of(state.groups, [](const auto& item) { return item.second->IsDamaged(); })) return {};
   const auto add_if_unclaimed = [&](const JournalOperation& operation, Sequence /*sequence*/) {
-    GroupStorage* group = state.FindGroup(operation.group);
-    if (operation.payload_size == 0 || group == nullptr || !group->IsDamaged() || state.IsPayloadLive(operation))
-      return;
+    if (operation.payload_size == 0) return;
     const RecordView record = operation.GetPayloadRecord();
+    GroupStorage* group = state.FindOwner(operation.group, record.key);
+    if (group == nullptr || !group->IsDamaged() || state.IsPayloadLive(operation)) return;
     state.AddUnclaimedPayload(
         *group, record.position.index,
         {std::string(record.key), record.position.term, operation.location, operation.payload_size,

@@ -33,17 +33,20 @@ uint64_t SumDamagedFileSizes(const Layout& layout) {
 void FileAuditor::AuditAtStart() {
   Inventory inventory = TakeInventory();
   uint64_t file_count = 0;
-  for (const auto& [id, group] : state_.groups) {
-    const auto expected = inventory.blobs.find(group->header.instance);
-    if (expected == inventory.blobs.end()) continue;
-    unaudited_groups_.insert(id);
-    file_count += SubtractOrZero(expected->second.count, state_.context.packs->GetTotals(expected->first).count);
-    if (file_count > kMaxFileCountAtStart) inventory.blobs.erase(expected);
-  }
+  std::erase_if(inventory.blobs, [&](const auto& item) {
+    unaudited_blob_instances_.insert(item.first);
+    file_count += SubtractOrZero(item.second.count, state_.context.packs->GetTotals(item.first).count);
+    return file_count > kMaxFileCountAtStart;
+  });
   for (RecordCursor cursor = StartSearch(FindMismatches(inventory, /*reads_inodes=*/false)); !cursor.IsAtEnd();) {
     MarkMissing(FindLostPayloads(cursor.ReadPage()));
   }
-  next_pass_time_ = std::chrono::steady_clock::now() + (unaudited_groups_.empty() ? kMinPause : Duration());
+  next_pass_time_ = std::chrono::steady_clock::now() + (unaudited_blob_instances_.empty() ? kMinPause : Duration());
+}
+
+bool FileAuditor::IsAudited(GroupId id) const {
+  const GroupStorage* group = unaudited_blob_instances_.empty() ? nullptr : state_.FindGroup(id);
+  return group == nullptr || !unaudited_blob_instances_.contains(group->blob_instance);
 }
 
 TimePoint FileAuditor::Poll(TimePoint now) {
@@ -81,12 +84,12 @@ FileAuditor::Inventory FileAuditor::TakeInventory() const {
     if (id < GetSegment(written_end) || id >= kFirstSurvivorSegment) inventory.segment_sizes[id] = segment.size;
   }
   inventory.segment_sizes[GetSegment(written_end)] = GetOffset(written_end);
-  for (const auto& [id, group] : state_.groups) {
-    const RecordCounts& counts = group->records.counts();
-    if (counts.missing_or_blob_count == counts.missing_count) continue;
-    ExpectedBlobs& expected = inventory.blobs[group->header.instance];
-    expected = {counts.missing_or_blob_count - counts.missing_count, counts.blob_bytes, !IsAudited(id)};
-    for (const auto& [blob, size] : group->unused_blobs) expected.other_blobs.push_back(blob);
+  for (const auto& [instance, counts] : state_.CountRecordsByBlobInstance()) {
+    if (counts.GetBlobCount() == 0) continue;
+    ExpectedBlobs& expected = inventory.blobs[instance];
+    expected = {counts.GetBlobCount(), counts.blob_bytes, unaudited_blob_instances_.contains(instance)};
+    const std::set<RequestId> claimed_blobs = state_.ListClaimedBlobs(instance);
+    expected.other_blobs.assign(claimed_blobs.begin(), claimed_blobs.end());
   }
   for (const auto& [key, blob] : state_.released_blobs) {
     const auto expected = inventory.blobs.find(key.instance);
@@ -144,7 +147,7 @@ RecordCursor FileAuditor::StartSearch(const Inventory& mismatches) {
     state_.damage_suspected = true;  // The scrub also checks the log tails.
   }
   return {state_, ScanQuery::Kind::kByKey, [&](const GroupStorage& group) {
-            return has_new_short_segment || mismatches.blobs.contains(group.header.instance);
+            return has_new_short_segment || mismatches.blobs.contains(group.blob_instance);
           }};
 }
 
@@ -153,7 +156,7 @@ RecordPage FileAuditor::FindLostPayloads(RecordPage page) const {
     const ObjectRecord& record = object.record;
     if (object.missing) return true;
     if (record.blob) {
-      const Result<uint64_t> size = FindBlobSize(state_.context, {page.instance, *record.blob});
+      const Result<uint64_t> size = FindBlobSize(state_.context, {page.blob_instance, *record.blob});
       return size.ok() && *size == record.size;
     }
     const auto segment = short_segments_.find(GetSegment(object.location));
@@ -163,8 +166,9 @@ RecordPage FileAuditor::FindLostPayloads(RecordPage page) const {
 }
 
 void FileAuditor::MarkMissing(const RecordPage& page) {
-  if (state_.FindGroup(page.group, page.instance) == nullptr) return;
   for (const StoredObject& object : page.objects) {
+    const GroupStorage* owner = state_.FindOwner(page.group, object.record.key);
+    if (owner == nullptr || owner->blob_instance != page.blob_instance) continue;
     state_.MarkMissing(page.group, object.record.key, object.record.position, object.location);
   }
 }
@@ -172,7 +176,7 @@ void FileAuditor::MarkMissing(const RecordPage& page) {
 void FileAuditor::SearchNextPage() {
   if (cursor_->IsAtEnd()) {
     running_ = false;
-    unaudited_groups_.clear();
+    unaudited_blob_instances_.clear();
     const Duration pass_time = std::chrono::steady_clock::now() - start_time_;
     next_pass_time_ += pass_time + std::clamp<Duration>(kPausePerPassTime * pass_time, kMinPause, kMaxPause);
     return;

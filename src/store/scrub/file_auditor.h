@@ -24,7 +24,7 @@ class FileAuditor {
   // Starts a pass in the background if it is due. Returns the next deadline.
   TimePoint Poll(TimePoint now);
   // False for a group with blobs until the first pass in the background has read their inodes.
-  bool IsAudited(GroupId group) const { return !unaudited_groups_.contains(group); }
+  bool IsAudited(GroupId id) const;
   // The size of the files in Layout::damaged and of the packed blobs without a group, as of the last pass.
   // It omits the blobs that count as a group's since then.
   uint64_t damaged_bytes() const { return SubtractOrZero(damaged_bytes_, state_.adopted_blob_bytes); }
@@ -57,7 +57,7 @@ class FileAuditor {
   StoreState& state_;
   Prefetcher& prefetcher_;
   Checkpointer& checkpointer_;
-  std::set<GroupId> unaudited_groups_;
+  std::set<GroupInstance> unaudited_blob_instances_;
   uint64_t damaged_bytes_ = 0;  // Includes the blobs that had been moved before the last pass.
   bool running_ = false;
   TimePoint start_time_;  // Of the last pass.

@@ -20,7 +20,7 @@ void PayloadRestorer::FindKeptPayloads() {
   for (const auto& [id, group] : state_.groups) {
     if (!HasMissingRecords(*group)) continue;
     state_.has_kept_payloads = true;
-    const GroupInstance instance = group->header.instance;
+    const GroupInstance instance = group->blob_instance;
     const auto first = state_.released_blobs.lower_bound({instance, {}});
     if (first == state_.released_blobs.end() || first->first.instance != instance) continue;
     group->records.Scan({.kind = ScanQuery::Kind::kMissing, .limit = SIZE_MAX}, [&](const RecordView& record) {
@@ -83,7 +83,7 @@ void PayloadRestorer::RestoreRecords(RecordPage page) {
   std::vector<InlineRead> reads;
   for (StoredObject& object : page.objects) {
     if (const std::optional<RequestId> blob = object.record.blob) {
-      const auto released = state_.released_blobs.find({page.instance, *blob});
+      const auto released = state_.released_blobs.find({page.blob_instance, *blob});
       if (released != state_.released_blobs.end() && released->second.needs_search && !released->second.removing) {
         state_.has_kept_payloads = released->second.is_kept = true;
       }
@@ -118,6 +118,7 @@ void PayloadRestorer::RestoreRecords(RecordPage page) {
 
 // An inline payload is written again, which also moves it away from a weak sector.
 void PayloadRestorer::RestoreRecord(GroupId group, const StoredObject& object, const Bytes& payload) {
+  if (const GroupStorage* owner = state_.FindOwner(group, object.record.key)) group = owner->header.id;
   const CachedRecord* record = state_.FindRecord(group, object.record.key);
   if (record == nullptr || !record->missing || record->Parse().ToRecord() != object.record) return;
   state_.Commit({.kind = OperationKind::kSetRecord, .group = group, .data = record->encoded()}, payload);

@@ -15,21 +15,22 @@ namespace {
 constexpr uint64_t kMinChargedBytes = 4096;  // A small file costs a whole disk read.
 constexpr uint64_t kSkippedRecordBytes = 128;
 
-void ScanRecords(const RecordIndex& index, GroupInstance instance, std::string_view first_key,
+void ScanRecords(const GroupIndex& group, std::string first_key,
                  const std::function<bool(const IndexedRecord&)>& visit) {
-  index.Scan(MakeIndexKey(instance, IndexKeySpace::kByKey, first_key), MakeIndexLimit(instance, IndexKeySpace::kByKey),
-             [&](std::string_view value) { return visit(IndexedRecord::Parse(value)); });
+  group.ScanValues({.first = std::move(first_key)},
+                   [&](std::string_view value) { return visit(IndexedRecord::Parse(value)); });
 }
 
 // Returns false if part of the blob is left for the next step.
-bool VerifyBlobFile(const StoreContext& context, const IndexedRecord& indexed, ScrubStep& step) {
+bool VerifyBlobFile(const StoreContext& context, GroupInstance blob_instance, const IndexedRecord& indexed,
+                    ScrubStep& step) {
   const RecordView& record = indexed.record;
   ScrubCursor& cursor = step.cursor;
-  if (!record.blob || indexed.missing || context.packs->FindSize({cursor.instance, *record.blob}) == record.size) {
+  if (!record.blob || indexed.missing || context.packs->FindSize({blob_instance, *record.blob}) == record.size) {
     step.charged_bytes += kSkippedRecordBytes;
     return true;
   }
-  const BlobKey key{cursor.instance, *record.blob};
+  const BlobKey key{blob_instance, *record.blob};
   step.charged_bytes += std::clamp(SubtractOrZero(record.size, cursor.blob_offset), kMinChargedBytes, step.max_bytes);
   if (ReadPlan plan; !context.is_in_memory && PlanBlobRead(context, key, cursor.blob_offset, step.max_bytes, plan) != 0)
     plan.Load(context.readers);
@@ -41,16 +42,17 @@ bool VerifyBlobFile(const StoreContext& context, const IndexedRecord& indexed, S
   return cursor.blob_offset >= record.size;
 }
 
-void VerifyBlobFiles(const StoreContext& context, const RecordIndex& index, ScrubStep& step) {
+void VerifyBlobFiles(const StoreContext& context, const ScrubStep::Group& group, ScrubStep& step) {
   const ScrubCursor start = step.cursor;
-  ScanRecords(index, start.instance, start.key, [&](const IndexedRecord& indexed) {
+  ScanRecords(*group.index, start.key, [&](const IndexedRecord& indexed) {
     if (step.cursor.key != indexed.record.key) step.cursor = {start.instance, std::string(indexed.record.key)};
-    step.is_finished = step.charged_bytes < step.max_bytes && VerifyBlobFile(context, indexed, step);
+    step.is_finished =
+        step.charged_bytes < step.max_bytes && VerifyBlobFile(context, group.blob_instance, indexed, step);
     return step.is_finished;
   });
 }
 
-void VerifyPackedBlobs(const StoreContext& context, const RecordIndex& index, ScrubStep& step) {
+void VerifyPackedBlobs(const StoreContext& context, ScrubStep& step) {
   const std::vector<PackExtent> extents = context.packs->ListExtents(step.cursor.blob_offset, step.max_bytes);
   step.is_finished = extents.empty();
   ReadPlan plan;
@@ -65,11 +67,13 @@ void VerifyPackedBlobs(const StoreContext& context, const RecordIndex& index, Sc
     if (IsDamage(VerifyBlobRange(context, extent.key, extent.size, 0, extent.size)))
       damaged_blobs[extent.key.instance].insert(extent.key.id);
   }
-  for (auto& [instance, blobs] : damaged_blobs) {
-    ScanRecords(index, instance, {}, [&, instance = instance, &blobs = blobs](const IndexedRecord& indexed) {
+  for (const ScrubStep::Group& group : step.groups) {
+    std::set<RequestId>& blobs = damaged_blobs[group.blob_instance];
+    if (blobs.empty()) continue;
+    ScanRecords(*group.index, {}, [&](const IndexedRecord& indexed) {
       const RecordView& record = indexed.record;
       if (record.blob && blobs.erase(*record.blob) != 0 && !indexed.missing)
-        step.suspect_blobs.push_back({{instance, *record.blob}, std::string(record.key)});
+        step.suspect_blobs.push_back({{group.blob_instance, *record.blob}, std::string(record.key)});
       return !blobs.empty();
     });
   }
@@ -111,15 +115,15 @@ Status VerifySegment(const StoreContext& context, ScrubStep& step) {
 
 }  // namespace
 
-void ScrubStep::Run(const StoreContext& context, const RecordIndex& index) {
+void ScrubStep::Run(const StoreContext& context) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   if (cursor.instance == kScrubbedSegments) {
     const Status status = VerifySegment(context, *this);
     if (batch_status.ok()) batch_status = status;
   } else if (cursor.instance == kScrubbedPacks) {
-    VerifyPackedBlobs(context, index, *this);
-  } else {
-    VerifyBlobFiles(context, index, *this);
+    VerifyPackedBlobs(context, *this);
+  } else if (!groups.empty()) {
+    VerifyBlobFiles(context, groups.front(), *this);
   }
   duration = std::chrono::steady_clock::now() - start_time;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "store/index/checkpoint_format.h"
+#include "store/index/group_index.h"
 
 namespace kaskade {
 
@@ -27,11 +28,17 @@ struct ScrubStep {
     std::optional<uint32_t> crc32c;  // Of its bytes, which are intact if its record has it. Unset if it is unreadable.
   };
 
-  void Run(const StoreContext& context, const RecordIndex& index);
+  struct Group {
+    GroupIndex::Pointer index;
+    GroupInstance blob_instance = 0;
+  };
+
+  void Run(const StoreContext& context);
 
   ScrubCursor cursor;
   uint64_t max_bytes = 0;
-  Location segment_end = 0;  // For kScrubbedSegments.
+  Location segment_end = 0;   // For kScrubbedSegments.
+  std::vector<Group> groups;  // That of the cursor if it exists, or all for kScrubbedPacks.
 
   bool is_finished = true;  // With the group, with all packs, or with the segment.
   uint64_t charged_bytes = 0;

@@ -82,13 +82,33 @@ TimePoint Scrubber::Poll(TimePoint now) {
   completion_count_ = blobs_.completion_count();
   context.RunInBackground(
       context.maintenance,
-      [this,
-       step = ScrubStep{state_.scrub_cursor, ComputeStepBytes(context.options, total_bytes_), segment_end}]() mutable {
-        step.Run(state_.context, state_.index);
+      [this, step = MakeStep(segment_end)]() mutable {
+        step.Run(state_.context);
         return std::move(step);
       },
       [this, now](const ScrubStep& step) { FinishStep(now, step); });
   return kNever;
+}
+
+ScrubStep Scrubber::MakeStep(Location segment_end) const {
+  ScrubStep step{state_.scrub_cursor, ComputeStepBytes(state_.context.options, total_bytes_), segment_end};
+  for (const auto& [id, group] : state_.groups) {
+    if (step.cursor.instance == kScrubbedPacks || step.cursor.instance == group->header.instance)
+      step.groups.push_back({group->records.index(), group->blob_instance});
+  }
+  return step;
+}
+
+// The running pass reaches the children, whose instances are higher, but its step may have missed moved records.
+void Scrubber::HandleFork(GroupInstance parent_instance, GroupId parent) {
+  std::vector<ScrubCoverage::Group>& groups = coverage_.finished.groups;
+  const auto found = std::ranges::find(groups, parent_instance, &ScrubCoverage::Group::instance);
+  const std::optional covered = found != groups.end() ? std::optional(*found) : std::nullopt;
+  const auto suspect_tail = suspect_tails_.extract(parent);
+  for (const GroupStorage* child : state_.ListLeaves(parent)) {
+    if (covered) groups.push_back({child->header.instance, covered->lineage, covered->applied_index});
+    if (suspect_tail) suspect_tails_[child->header.id] = suspect_tail.mapped();
+  }
 }
 
 ScrubProgress Scrubber::GetProgress() const {
@@ -99,12 +119,10 @@ ScrubProgress Scrubber::GetProgress() const {
   const double pack_fraction = cursor.instance == kScrubbedPacks ? packs.GetFractionBefore(cursor.blob_offset)
                                                                  : (cursor.instance == kScrubbedSegments ? 1 : 0);
   double bytes = 0;
-  for (const auto& [id, group] : state_.groups) {
-    const uint64_t packed_bytes =
-        std::min(packs.GetTotals(group->header.instance).bytes, group->records.counts().blob_bytes);
+  for (const auto& [blob_instance, counts] : state_.CountRecordsByBlobInstance()) {
+    const uint64_t packed_bytes = std::min(packs.GetTotals(blob_instance).bytes, counts.blob_bytes);
     bytes += pack_fraction * static_cast<double>(packed_bytes);
-    if (group->header.instance < cursor.instance)
-      bytes += static_cast<double>(group->records.counts().blob_bytes - packed_bytes);
+    if (blob_instance < cursor.instance) bytes += static_cast<double>(counts.blob_bytes - packed_bytes);
   }
   for (const auto& [id, segment] : state_.segments.segments()) {
     if (cursor.instance != kScrubbedSegments) break;
@@ -152,8 +170,7 @@ bool Scrubber::HaveSuspectTailsBeenApplied() {
 void Scrubber::AdvanceToNextGroup(GroupInstance instance) {
   GroupInstance next = kScrubbedPacks;
   for (const auto& [id, group] : state_.groups) {
-    const RecordCounts& counts = group->records.counts();
-    if (group->header.instance > instance && counts.missing_or_blob_count != counts.missing_count)
+    if (group->header.instance > instance && group->records.counts().GetBlobCount() != 0)
       next = std::min(next, group->header.instance);
   }
   state_.scrub_cursor = {next};
@@ -181,11 +198,7 @@ Location Scrubber::SeekNextBatch() {
   return 0;
 }
 
-uint64_t Scrubber::CountPayloadBytes() const {
-  uint64_t bytes = state_.segments.total_bytes();
-  for (const auto& [id, group] : state_.groups) bytes += group->records.counts().blob_bytes;
-  return bytes;
-}
+uint64_t Scrubber::CountPayloadBytes() const { return state_.segments.total_bytes() + state_.CountUsedBlobBytes(); }
 
 void Scrubber::FinishStep(TimePoint start_time, const ScrubStep& step) {
   running_ = false;
@@ -203,8 +216,7 @@ void Scrubber::FinishStep(TimePoint start_time, const ScrubStep& step) {
   };
   if (std::ranges::any_of(step.suspect_blobs, may_be_repaired)) return;
   for (const ScrubStep::SuspectBlob& suspect : step.suspect_blobs) {
-    GroupStorage* group = state_.FindInstance(suspect.blob.instance);
-    if (group != nullptr) ReportDamage([&] { blobs_.DiscardDamagedBlob(*group, suspect.blob.id, suspect.key); });
+    ReportDamage([&] { blobs_.DiscardDamagedBlob(suspect.blob, suspect.key); });
   }
   for (const ScrubStep::SuspectPayload& suspect : step.suspect_payloads) CheckSuspectPayload(suspect);
 
@@ -228,10 +240,13 @@ void Scrubber::FinishStep(TimePoint start_time, const ScrubStep& step) {
 }
 
 void Scrubber::CheckSuspectPayload(const ScrubStep::SuspectPayload& suspect) {
+  const GroupStorage* owner = state_.FindOwner(suspect.group, suspect.key);
+  if (owner == nullptr) return;
   ++pending_suspect_count_;
-  prefetcher_.LoadRecord(suspect.group, suspect.key, [this, suspect] {
+  prefetcher_.LoadRecord(owner->header.id, suspect.key, [this, suspect] {
     --pending_suspect_count_;
-    const CachedRecord* cached = state_.FindRecord(suspect.group, suspect.key);
+    GroupStorage* group = state_.FindOwner(suspect.group, suspect.key);
+    const CachedRecord* cached = group != nullptr ? group->records.Find(suspect.key) : nullptr;
     if (cached == nullptr || cached->Parse().crc32c == suspect.crc32c) return;
     ReportDamage([&] { state_.MarkMissing(suspect.group, suspect.key, cached->Parse().position, suspect.location); });
   });

@@ -29,6 +29,8 @@ class Scrubber {
   void LoadCursor();
   // Starts the next step if it is due. Returns the next deadline.
   TimePoint Poll(TimePoint now);
+  // Call it after the fork of `parent`, which had `parent_instance`.
+  void HandleFork(GroupInstance parent_instance, GroupId parent);
   ScrubProgress GetProgress() const;
   LogIndex GetScrubbedIndex(GroupId group) const {
     return coverage_.GetScrubbedIndex(state_, group, ReadSystemClock().unix_us);
@@ -43,6 +45,7 @@ class Scrubber {
   void AdvanceToNextGroup(GroupInstance instance);
   // Moves the cursor to the next bytes of a segment and returns that segment's end, or ends the pass and returns 0.
   Location SeekNextBatch();
+  ScrubStep MakeStep(Location segment_end) const;
   uint64_t CountPayloadBytes() const;
   void FinishStep(TimePoint start_time, const ScrubStep& step);
   void CheckSuspectPayload(const ScrubStep::SuspectPayload& suspect);

@@ -29,10 +29,10 @@ using Candidate = SurvivorCandidate;
 
 // Copies `copying`, which the previous step read, and reads `next`.
 struct GarbageCollector::Step {
-  Status Run(StoreContext& context, const RecordIndex& index) {
+  Status Run(StoreContext& context) {
     is_survivor_lost = IsSurvivorLost(context.layout);
     if (is_survivor_lost) return {};
-    KASKADE_RETURN_IF_ERROR(CopySurvivors(context, index, copying, survivor_end, survivor_file));
+    KASKADE_RETURN_IF_ERROR(CopySurvivors(context, copying, survivor_end, survivor_file));
     if (IsSurvivorFull()) KASKADE_RETURN_IF_ERROR(CloseSurvivor(context.file_system));
     if (is_sort) return {};
     const auto victim = File::OpenRequired(context.layout.GetSegmentPath(GetSegment(end)));
@@ -258,7 +258,7 @@ void GarbageCollector::StartStep(const std::shared_ptr<Step>& step) {
   step->committed_generation = state_.totals.committed_generation;
   StoreContext& context = state_.context;
   context.RunInBackground(
-      context.collectors, [this, step, &context] { return step->Run(context, state_.index); },
+      context.collectors, [step, &context] { return step->Run(context); },
       [this, step, &context](const Status& status) {
         if (step->is_survivor_lost) {
           step->GetWorkerEnd() = 0;
@@ -287,8 +287,13 @@ void GarbageCollector::FinishStep(const std::shared_ptr<Step>& step) {
   // After a checkpoint a record may be stale: a newer version may have been written, committed and evicted.
   const bool has_current_records = step->committed_generation == state_.totals.committed_generation;
   for (Candidate& candidate : step->copying) {
-    GroupStorage* group = state_.FindGroup(candidate.group, candidate.instance);
-    if (group == nullptr) continue;
+    GroupStorage* group = state_.FindGroup(candidate.group, candidate.group_index->instance());
+    if (group == nullptr) {
+      // After a fork, the step may have looked for a record that had moved to a child. The next step repeats it.
+      (step->is_sort ? sort_->candidates : step->next)
+          .push_back({candidate.group, candidate.index, std::move(candidate.key), candidate.size, candidate.location});
+      continue;
+    }
     const auto mark_missing = [&](Location location) {
       const CachedRecord* record = group->records.Find(candidate.key);
       if (record != nullptr) state_.MarkMissing(candidate.group, candidate.key, record->Parse().position, location);
@@ -403,9 +408,10 @@ void GarbageCollector::ContinueVictim(const std::shared_ptr<Step>& step) {
 
 void GarbageCollector::FilterCandidates(Step& step) const {
   std::erase_if(step.copying, [this](Candidate& candidate) {
-    GroupStorage* group = state_.FindGroup(candidate.group);
+    GroupStorage* group = state_.FindOwner(candidate.group, candidate.key);
     if (group == nullptr) return true;
-    candidate.instance = group->header.instance;
+    candidate.group = group->header.id;
+    candidate.group_index = group->records.index();
     if (const UnclaimedPayload* payload = group->FindUnclaimedPayload(candidate.index, candidate.location)) {
       candidate.is_cached = true;
       candidate.crc32c = payload->crc32c;

@@ -60,14 +60,14 @@ Status ReadCandidates(const StoreContext& context, const File& victim, Location&
   return {};
 }
 
-Status CopySurvivors(StoreContext& context, const RecordIndex& index, std::vector<SurvivorCandidate>& candidates,
-                     Location& end, std::shared_ptr<File>& written_file) {
+Status CopySurvivors(StoreContext& context, std::vector<SurvivorCandidate>& candidates, Location& end,
+                     std::shared_ptr<File>& written_file) {
   const bool is_sorted = IsSortedSegment(GetSegment(end));
   std::map<SegmentId, Result<std::shared_ptr<File>>> victims;
   std::deque<BatchBuilder> batches;
   for (SurvivorCandidate& candidate : candidates) {
     if (!candidate.is_cached) {
-      candidate.record = ReadIndexedRecord(index, candidate.instance, candidate.key);
+      candidate.record = candidate.group_index->ReadRecord(candidate.key);
       if (candidate.record->location != candidate.location) continue;
       candidate.crc32c = candidate.record->Parse().crc32c;
     }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "store/index/group_index.h"
 #include "store/index/record_table.h"
 
 namespace kaskade {
@@ -17,11 +18,11 @@ struct SurvivorCandidate {
   uint32_t size = 0;
   Location location = 0;
 
-  GroupInstance instance = 0;
-  RecordPointer record;       // Null if it is not applied: of a tail entry, or unclaimed.
-  bool is_cached = false;     // Otherwise the index says whether it is live, and yields `record`.
-  uint32_t crc32c = 0;        // From its record, once it is known to be live. 0 if a salvage has lost it.
-  Location new_location = 0;  // 0 if it was not copied.
+  GroupIndex::Pointer group_index;  // Of its owner, which `group` names once this is set.
+  RecordPointer record;             // Null if it is not applied: of a tail entry, or unclaimed.
+  bool is_cached = false;           // Otherwise the index says whether it is live, and yields `record`.
+  uint32_t crc32c = 0;              // From its record, once it is known to be live. 0 if a salvage has lost it.
+  Location new_location = 0;        // 0 if it was not copied.
   bool is_unreadable = false;
   bool has_wrong_checksum = false;
 };
@@ -32,7 +33,7 @@ Status ReadCandidates(const StoreContext& context, const File& victim, Location&
 
 // Writes the live `candidates` at `end`, and advances it. A damaged payload is copied too, since it may be the last
 // copy, and its survivor keeps the writer's checksum. Sets `written_file` unless none is live.
-Status CopySurvivors(StoreContext& context, const RecordIndex& index, std::vector<SurvivorCandidate>& candidates,
-                     Location& end, std::shared_ptr<File>& written_file);
+Status CopySurvivors(StoreContext& context, std::vector<SurvivorCandidate>& candidates, Location& end,
+                     std::shared_ptr<File>& written_file);
 
 }  // namespace kaskade

@@ -11,13 +11,34 @@
 #include <tuple>
 #include <vector>
 
+#include "kaskade/batch.h"
+#include "map/retained_key.h"
 #include "memory_store/memory_store.h"
 #include "store/blob/pack_format.h"
+#include "store/fork.h"
 #include "support/store/store_fixture.h"
 
 namespace kaskade {
 
 inline constexpr GroupId kWorkloadGroupCount = 3;
+inline constexpr GroupTree kWorkloadTree{kWorkloadGroupCount};
+inline constexpr int kMaxWorkloadDepth = 3;
+inline constexpr GroupId kWorkloadGroupIdLimit = kWorkloadGroupCount * ((2 << kMaxWorkloadDepth) - 1);
+
+inline GroupId GetWorkloadRoot(GroupId group) {
+  while (!kWorkloadTree.IsRoot(group)) group = kWorkloadTree.GetParent(group);
+  return group;
+}
+
+// Returns the number of missing puts, and checks the store's count, which for a child may be an upper bound.
+inline uint64_t CountMissingPuts(Store& store, GroupId group) {
+  const uint64_t count = store.ScanMissing(group, 0, SIZE_MAX).size();
+  EXPECT_TRUE(kWorkloadTree.IsRoot(group) ? store.GetMissingCount(group) == count
+                                          : store.GetMissingCount(group) >= count)
+      << "group " << group << " has " << count << " missing puts, and counts " << store.GetMissingCount(group);
+  EXPECT_LT(store.GetMissingCount(group), 1'000'000);
+  return count;
+}
 
 inline Bytes MakeRecordPayload(const ObjectRecord& record) { return MakePayload(record.modified_unix_us, record.size); }
 
@@ -67,27 +88,29 @@ inline std::string DescribeStore(Store& store, bool with_missing_flags = true) {
       add_line(fmt::format("record {} missing {}", DescribeRecord(record), with_missing_flags && missing));
     }
     if (!with_missing_flags) continue;
-    if (store.GetMissingCount(group) != 0) add_line(fmt::format("missing count {}", store.GetMissingCount(group)));
+    if (const uint64_t count = CountMissingPuts(store, group); count != 0)
+      add_line(fmt::format("missing count {}", count));
     for (const RequestId blob : unused_blobs) text += DescribeUnusedBlob(group, blob);
   }
   return text;
 }
 
-// The puts that a workload has written, by group, key and index. A truncated tail or a deleted group reuses indexes.
+// The puts that a workload has written, by root group, key and index. A truncated tail or a deleted group reuses
+// indexes.
 using WrittenPuts = std::multimap<std::tuple<GroupId, std::string, LogIndex>, ObjectRecord>;
 
 // A salvaged survivor whose record is lost has term 0, and lacks the time that seeds its payload.
 inline bool IsWrittenPayload(const WrittenPuts& written_puts, GroupId group, const ObjectRecord& record,
                              const Bytes& payload) {
   if (record.position.term != 0) return payload == MakeRecordPayload(record);
-  const auto [begin, end] = written_puts.equal_range({group, record.key, record.position.index});
+  const auto [begin, end] = written_puts.equal_range({GetWorkloadRoot(group), record.key, record.position.index});
   return std::any_of(begin, end, [&](const auto& put) { return payload == MakeRecordPayload(put.second); });
 }
 
 // Reads every payload that is not missing, and returns how many reads reported damage. Wrong bytes fail the test.
 inline size_t VerifyPayloads(StoreDriver& store, const WrittenPuts& written_puts = {}) {
   size_t damaged_count = 0;
-  for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
+  for (GroupId group = 0; group < kWorkloadGroupIdLimit; ++group) {
     for (const ObjectRecord& record : store->ScanByKey(group, "", "", SIZE_MAX)) {
       if (store->Lookup(group, record.key).value().missing) continue;
       const Result<Chunk> chunk = store.Read(group, record.key);
@@ -108,46 +131,72 @@ class RandomWorkload {
  public:
   RandomWorkload(StoreDriver& store, uint64_t seed) : store_(store), random_(seed) {}
 
+  // From now on, about one mutation in `interval` forks, deletes or creates a group, and keys are in their group's
+  // range.
+  void EnableForks(uint64_t interval) {
+    fork_interval_ = interval;
+    store_->SetGroupTree(kWorkloadTree);
+  }
+
   // Makes at most one mutation of both stores.
   void Mutate() {
     CopyPurges();
-    const GroupId group = Draw(kWorkloadGroupCount);
-    const MemoryGroup& state = GetModelGroup(group);
-    const uint64_t choice = Draw(1000);
-    if (choice < 400) return Append(group, state);
-    if (choice < 410) return RepairTail(group, state);
-    if (choice < 800) return Apply(group, state);
-    if (choice < 860) return Install(group);
-    if (choice < 920) return Repair(group);
-    if (choice < 945) return StageBlob(group);
-    if (choice < 960) return Call(&Store::EraseRecord, group, DrawKey());
-    const LogIndex index = state.snapshot.applied.index - std::min(state.snapshot.applied.index, Draw(10));
-    if (choice < 985) return Call(&Store::TrimResults, group, index, random_());
-    if (choice < 995) return Call(&Store::PurgeTombstones, group, index);
-    if (choice < 999) return InstallSnapshot(group, state);
+    MutateGroup(DrawGroup());
+    if (fork_interval_ != 0) CopyClaimCancellations();
+  }
+
+  void Fork(GroupId parent) {
+    Call(&Store::ForkGroup, parent, kWorkloadTree);
+    std::erase(groups_, parent);
+    const std::array children = kWorkloadTree.GetChildren(parent);
+    for (const GroupId child : children) {
+      groups_.push_back(child);
+      terms_[child] = std::max(terms_[child], terms_[parent]) + 1;
+      installed_indexes_[child] = installed_indexes_[parent];
+      foreign_blobs_[child].clear();
+    }
+    // One child may use each blob, and the other one can only release it.
+    for (const RequestId blob : std::exchange(staged_blobs_[parent], {})) {
+      const uint64_t side = Draw(2);
+      staged_blobs_[children[side]].push_back(blob);
+      foreign_blobs_[children[1 - side]].push_back(blob);
+    }
+    for (const GroupId child : children) {
+      for (const LogEntry& entry : GetModelGroup(child).tail) {
+        if (entry.record.blob) foreign_blobs_[children[0] + children[1] - child].push_back(*entry.record.blob);
+      }
+    }
+    ++fork_count_;
+  }
+
+  void DeleteGroup(GroupId group) {
     installed_indexes_[group].clear();
     ++terms_[group];
+    if (fork_interval_ != 0) staged_blobs_[group].clear();  // A new group cannot cancel the claims on them.
     Call(&Store::DeleteGroup, group);
   }
 
   // Compares the stores' answers to random queries.
   void CompareQueries() {
     CopyPurges();
-    const GroupId group = Draw(kWorkloadGroupCount);
+    const GroupId group = DrawGroup();
     const LogIndex index = Draw(2) * Draw(GetModelGroup(group).snapshot.applied.index + 1);
     const size_t limit = Draw(2) == 0 ? Draw(8) : SIZE_MAX;
-    const std::string key = DrawKey();
-    const std::string prefix = DrawKey().substr(0, Draw(3));
+    const std::string key = DrawAnyKey(group);
+    const std::string prefix = DrawKey(group).substr(0, Draw(3));
     const std::string start_after = key.substr(0, Draw(5));
     ASSERT_EQ(ScanInFixedOrder(*store_, group, index, limit), ScanInFixedOrder(model_, group, index, limit));
     ASSERT_EQ(store_->ScanMissing(group, index, limit), model_.ScanMissing(group, index, limit));
     ASSERT_EQ(store_->ScanByKey(group, prefix, start_after, limit),
               model_.ScanByKey(group, prefix, start_after, limit));
-    ASSERT_EQ(store_->GetMissingCount(group), model_.GetMissingCount(group));
+    ASSERT_EQ(CountMissingPuts(*store_, group), model_.GetMissingCount(group));
     ASSERT_EQ(store_->ListUnusedBlobs(group), model_.ListUnusedBlobs(group));
     const RequestId blob{1, next_number_ - std::min(next_number_, Draw(200))};
-    ASSERT_EQ(store_->HasCompleteBlob(group, blob), model_.HasCompleteBlob(group, blob));
-    ASSERT_EQ(store_->GetStagedSize(group, blob), model_.GetStagedSize(group, blob));
+    // The disk store also finds the blobs that a relative's records use, or used until its deletion.
+    if (fork_interval_ == 0 || model_.HasCompleteBlob(group, blob) || blob_groups_[blob.sequence] == group) {
+      ASSERT_EQ(store_->HasCompleteBlob(group, blob), model_.HasCompleteBlob(group, blob));
+      ASSERT_EQ(store_->GetStagedSize(group, blob), model_.GetStagedSize(group, blob));
+    }
     CompareLookup(group, key);
     ComparePackedPayloads(group, index);
   }
@@ -158,12 +207,78 @@ class RandomWorkload {
   }
 
   uint64_t Draw(uint64_t limit) { return random_() % limit; }
+  uint64_t fork_count() const { return fork_count_; }
+  const std::vector<GroupId>& groups() const { return groups_; }
+  const MemoryImage& GetModelImage() const { return model_.GetImage(); }
   uint64_t purge_count() const { return purge_count_; }
   // What DescribeStore says about each packed blob that was stored since the last call, while that is unused.
   std::vector<std::string> TakePackedBlobLines() { return std::exchange(packed_blob_lines_, {}); }
   const WrittenPuts& written_puts() const { return written_puts_; }
 
  private:
+  GroupId DrawGroup() { return groups_[Draw(groups_.size())]; }
+
+  void MutateGroup(GroupId group) {
+    if (deleted_root_) return ContinueRootDeletion();
+    if (fork_interval_ != 0 && Draw(fork_interval_) == 0) return ChangeGroups(group);
+    const MemoryGroup& state = GetModelGroup(group);
+    const uint64_t choice = Draw(1000);
+    if (choice < 400) return Append(group, state);
+    if (choice < 410) return RepairTail(group, state);
+    if (choice < 800) return Apply(group, state);
+    if (choice < 860) return Install(group);
+    if (choice < 920) return Repair(group);
+    if (choice < 945) return StageBlob(group);
+    if (choice < 960) return Call(&Store::EraseRecord, group, DrawAnyKey(group));
+    const LogIndex index = state.snapshot.applied.index - std::min(state.snapshot.applied.index, Draw(10));
+    if (choice < 985) return Call(&Store::TrimResults, group, index, random_());
+    if (choice < 995) return Call(&Store::PurgeTombstones, group, index);
+    if (choice < 999) return InstallSnapshot(group, state);
+    DeleteGroup(group);
+  }
+
+  // A group that is created may be a deleted child, or an ancestor of deleted ones.
+  void ChangeGroups(GroupId group) {
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      const auto added = static_cast<GroupId>(Draw(Draw(2) == 0 ? 3 * kWorkloadGroupCount : kWorkloadGroupIdLimit));
+      if (std::ranges::any_of(groups_, [&](GroupId other) { return kWorkloadTree.AreRelated(other, added); })) continue;
+      installed_indexes_[added].clear();
+      terms_[added] = *std::ranges::max_element(terms_) + 1;
+      return groups_.push_back(added);
+    }
+    if (Draw(10) >= groups_.size() - 2 && kWorkloadTree.GetDepth(group) < kMaxWorkloadDepth) return Fork(group);
+    // Now and then all descendants of a root go, so that it can return and be forked again.
+    if (Draw(4) == 0 && !deleted_root_) deleted_root_ = GetWorkloadRoot(group);
+    if (groups_.size() <= 2) return;
+    DeleteGroup(group);
+    std::erase(groups_, group);
+  }
+
+  void ContinueRootDeletion() {
+    const auto group = std::ranges::find(groups_, deleted_root_, GetWorkloadRoot);
+    if (group == groups_.end()) {
+      terms_[*deleted_root_] = *std::ranges::max_element(terms_) + 1;
+      installed_indexes_[*deleted_root_].clear();
+      return groups_.push_back(*std::exchange(deleted_root_, std::nullopt));
+    }
+    DeleteGroup(*group);
+    groups_.erase(group);
+    if (groups_.empty()) ContinueRootDeletion();
+  }
+
+  // In the disk store, a record that takes a blob cancels the other claims.
+  void CopyClaimCancellations() {
+    for (const GroupId group : groups_) {
+      for (const RequestId blob : model_.ListUnusedBlobs(group)) {
+        const auto uses_blob = [&](GroupId other) {
+          const MemoryObject* user = GetModelGroup(other).FindBlobUser(blob);
+          return user != nullptr && !user->stored.missing;
+        };
+        if (std::ranges::any_of(groups_, uses_blob)) model_.ReleaseUnusedBlob(group, blob);
+      }
+    }
+  }
+
   template <typename Method, typename... Arguments>
   void Call(Method method, const Arguments&... arguments) {
     (model_.*method)(arguments...);
@@ -179,7 +294,7 @@ class RandomWorkload {
 
   // The disk store chooses when it purges tombstones, so the model follows it where that is allowed.
   void CopyPurges() {
-    for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
+    for (const GroupId group : groups_) {
       std::vector<std::string> purgeable_keys;
       const MemoryGroup& state = GetModelGroup(group);
       for (const auto& [key, object] : state.objects) {
@@ -192,11 +307,24 @@ class RandomWorkload {
     }
   }
 
-  std::string DrawKey() { return fmt::format("{}{}", "ab\xFF"[Draw(3)], Draw(15)); }
+  // A child's keys include those that it has inherited.
+  std::string DrawKey(GroupId group) {
+    const uint64_t number_count = fork_interval_ == 0 ? 15 : 12 * kWorkloadTree.GetWidth(kWorkloadTree.GetDepth(group));
+    for (;;) {
+      std::string key = fmt::format("{}{}", "ab\xFF"[Draw(3)], Draw(number_count));
+      if (fork_interval_ == 0 || IsKeyInRange(key, kWorkloadTree.GetRange(group))) return key;
+    }
+  }
+
+  // For a record without a payload.
+  std::string DrawAnyKey(GroupId group) {
+    if (fork_interval_ == 0 || Draw(4) != 0) return DrawKey(group);
+    return Draw(2) == 0 ? MakeGroupLocalKey(std::to_string(Draw(3)), 0) : MakeReleasedBlobKey({1, Draw(3)});
+  }
 
   ObjectRecord DrawRecord(GroupId group, LogIndex index) {
-    ObjectRecord record{{1 + Draw(3), index}, EntryKind::kDelete, DrawKey()};
-    if (Draw(5) == 0) return record;
+    ObjectRecord record{{1 + Draw(3), index}, EntryKind::kDelete, DrawAnyKey(group)};
+    if (Draw(5) == 0 || IsSharedKey(record.key)) return record;
     record.kind = EntryKind::kPut;
     record.metadata = std::string(Draw(2) * Draw(20), 'm');
     record.modified_unix_us = ++next_number_;
@@ -204,10 +332,11 @@ class RandomWorkload {
     if (Draw(8) == 0) {
       record.modified_unix_us = TakeBlob(group).sequence;
       record.blob = RequestId{1, record.modified_unix_us};
+      blob_groups_[record.modified_unix_us] = group;
       record.size = GetBlobSize(*record.blob);
     }
     record.crc32c = ComputeCrc32c(MakeRecordPayload(record).view());
-    written_puts_.emplace(std::tuple(group, record.key, index), record);
+    written_puts_.emplace(std::tuple(GetWorkloadRoot(group), record.key, index), record);
     return record;
   }
 
@@ -254,19 +383,25 @@ class RandomWorkload {
     // Only the records of one entry share an index.
     if (installed_indexes_[group].contains(index) || Draw(20) == 0) {
       entry = {.record = {.position = entry.record.position}};
+    } else if (std::vector<RequestId>& blobs = foreign_blobs_[group]; !blobs.empty() && Draw(4) == 0) {
+      entry = {{entry.record.position, EntryKind::kRefusal}, blobs.back(), 5, StatusCode::kConditionFailed};
+      blobs.pop_back();
     } else if (Draw(20) == 0) {
-      entry = {
-          {entry.record.position, EntryKind::kRefusal, DrawKey()}, TakeBlob(group), 5, StatusCode::kConditionFailed};
+      entry = {{entry.record.position, EntryKind::kRefusal, DrawKey(group)},
+               TakeBlob(group),
+               5,
+               StatusCode::kConditionFailed};
     } else if (entry.record.HasInlinePayload() && Draw(20) != 0) {
       entry.payload = MakeRecordPayload(entry.record);
     }
-    if (entry.record.ChangesKey() && Draw(5) == 0) AddSideRecords(entry);
+    if (entry.record.ChangesKey() && Draw(5) == 0) AddSideRecords(group, entry);
     Call(&Store::AppendEntry, group, entry);
   }
 
-  void AddSideRecords(LogEntry& entry) {
+  void AddSideRecords(GroupId group, LogEntry& entry) {
     for (uint64_t count = 1 + Draw(3); count != 0; --count) {
-      ObjectRecord record{entry.record.position, Draw(3) == 0 ? EntryKind::kDelete : EntryKind::kPut, DrawKey()};
+      ObjectRecord record{entry.record.position, Draw(3) == 0 ? EntryKind::kDelete : EntryKind::kPut,
+                          DrawAnyKey(group)};
       if (entry.FindChange(record.key) != nullptr) continue;
       if (record.kind == EntryKind::kPut) record.modified_unix_us = ++next_number_;
       if (!entry.side_records) entry.side_records.emplace();
@@ -333,7 +468,7 @@ class RandomWorkload {
   }
 
   void ComparePackedPayloads(GroupId group, LogIndex after_index) {
-    std::vector<ObjectReference> objects = {{DrawKey(), {9, 9}}};
+    std::vector<ObjectReference> objects = {{DrawKey(group), {9, 9}}};
     for (const ObjectRecord& record : model_.ScanByIndex(group, after_index, 8)) {
       objects.push_back({record.key, record.position});
     }
@@ -353,7 +488,13 @@ class RandomWorkload {
   WrittenPuts written_puts_;
   std::vector<std::string> packed_blob_lines_;
   std::map<GroupId, std::vector<RequestId>> staged_blobs_;
-  std::vector<Epoch> terms_ = std::vector<Epoch>(kWorkloadGroupCount, 1);
+  std::map<GroupId, std::vector<RequestId>> foreign_blobs_;  // Those that only a relative will use.
+  std::map<uint64_t, std::optional<GroupId>> blob_groups_;   // By sequence: the group whose record has named it.
+  std::vector<GroupId> groups_ = {0, 1, 2};                  // Those that it mutates.
+  std::optional<GroupId> deleted_root_;
+  uint64_t fork_interval_ = 0;
+  uint64_t fork_count_ = 0;
+  std::vector<Epoch> terms_ = std::vector<Epoch>(kWorkloadGroupIdLimit, 1);
   std::map<GroupId, std::set<LogIndex>> installed_indexes_;
 };
 
