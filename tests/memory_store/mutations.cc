@@ -146,6 +146,11 @@ void MemoryStore::DeleteGroup(GroupId group) {
 void MemoryStore::ForkGroup(GroupId parent, GroupTree tree) {
   KASKADE_CHECK(tree.CanSplit(parent) && (image_.tree.root_count == 0 || image_.tree == tree));
   KASKADE_CHECK(image_.ResolveGroup(parent, tree) == std::vector{parent});
+  // A blob that is completed for a child needs a group in each image.
+  const auto create_parent = [=](MemoryImage& image) {
+    for (const GroupId group : image.ResolveGroup(parent, tree)) image.groups.try_emplace(group);
+  };
+  ChangeInBackground(create_parent, /*survives_crash=*/true);
   image_.ForkGroup(parent, tree);
   pending_changes_.push_back({++image_.sequence, false, [=](MemoryImage& image) { image.ForkGroup(parent, tree); }});
   const auto copy_to_children = [&](auto& blobs) {

@@ -40,6 +40,8 @@ void BallotCoverage::HandleAppend(PeerId sender, const Append& append) {
   if (!IsInBallot(header)) return;
   Term& newest_term = ballot_terms_[header.group];
   newest_term = std::max(newest_term, header.term);
+  if (cluster_.GetMap().groups.IsRetired(header.group)) KASKADE_COVER("ballot: in a retired group");
+  if (!cluster_.GetMap().groups.Contains(header.group)) return;
   const GroupRow& row = cluster_.GetMap().groups[header.group];
   if (row.lineage != 0 && header.term.value() > row.lineage) KASKADE_COVER("ballot: in a new lineage");
   if (cluster_.etcd.WasRestored()) KASKADE_COVER("ballot: after a restore of etcd");
@@ -54,7 +56,9 @@ void BallotCoverage::HandleAppend(PeerId sender, const Append& append) {
 void BallotCoverage::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) const {
   for (const auto& [group, row] : delta.rows) {
     const auto term = ballot_terms_.find(group);
-    if (term == ballot_terms_.end() || RemoveBallot(term->second) != previous.groups[group].term) continue;
+    if (term == ballot_terms_.end() || !previous.groups.Contains(group) ||
+        RemoveBallot(term->second) != previous.groups[group].term)
+      continue;
     if (row.lineage != previous.groups[group].lineage) KASKADE_COVER("ballot: a new lineage ends its term");
   }
 }

@@ -41,7 +41,8 @@ ClientHistory::ClientHistory(Cluster& cluster)
   const uint32_t first_number = cluster.environment.random.DrawInteger(10, 60);
   for (uint32_t key = 0; key < seen_values_.size(); ++key) {
     const std::string name = fmt::format("k{}", first_number + key);
-    const uint64_t hash = HashKey(std::to_string(key % scenario.monitor.group_count), first_number);
+    const uint32_t hash_count = scenario.monitor.group_count + (scenario.max_group_count != 0 ? 1 : 0);
+    const uint64_t hash = HashKey(std::to_string(key % hash_count), first_number);
     keys_.push_back(scenario.uses_batches ? MakeRoutedKey(name, hash) : name);
   }
 }

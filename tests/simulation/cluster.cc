@@ -1,7 +1,10 @@
 #include "simulation/cluster.h"
 
 #include "base/codec.h"
+#include "base/instrumentation.h"
 #include "monitor/sequence_table.h"
+#include "replication/catch_up/log_only.h"
+#include "store/reserved_groups.h"
 
 namespace kaskade::simulation {
 namespace {
@@ -11,13 +14,48 @@ const LogEntry* FindTailEntry(const MemoryGroup& group, LogPosition position) {
   return offset < group.tail.size() && group.tail[offset].record.position == position ? &group.tail[offset] : nullptr;
 }
 
+void ForkGroupSet(const LeafTable& rows, GroupId parent, std::set<GroupId>& groups) {
+  if (groups.erase(parent) == 0) return;
+  for (const GroupId leaf : rows.ListLeaves(parent)) groups.insert(leaf);
+}
+
 }  // namespace
+
+Cluster::Cluster(Environment& run_environment)
+    : environment(run_environment), fabric(environment), etcd(environment), history(environment) {
+  history.AddObserver([this](const ClusterMap& previous, const MapDelta& delta) {
+    const LeafTable& rows = GetMap().groups;
+    for (const GroupId parent : ListRetiredGroups(previous, delta)) {
+      KASKADE_COVER("simulation: a group splits");
+      if (rows.GetTree().GetDepth(parent) >= 2) KASKADE_COVER("simulation: a grandchild splits");
+      for (std::set<GroupId>* groups : {&lost_groups, &intact_released_groups, &misplaced_groups})
+        ForkGroupSet(rows, parent, *groups);
+      for (const auto& [group, index] : std::multiset(corrupted_versions)) {
+        if (group != parent) continue;
+        for (const GroupId leaf : rows.ListLeaves(parent)) corrupted_versions.emplace(leaf, index);
+      }
+    }
+  });
+}
+
+GroupId Cluster::FindStoredId(const MemoryImage& image, GroupId group) const {
+  const GroupTree tree = GetMap().groups.GetTree();
+  while (!tree.IsRoot(group) && !image.groups.contains(group)) group = tree.GetParent(group);
+  return group;
+}
+
+GroupId Cluster::DrawLeaf(GroupId group) const {
+  const LeafTable& rows = GetMap().groups;
+  if (const std::optional<GroupId> leaf = rows.FindCoveringLeaf(group)) return *leaf;
+  const std::vector<GroupId> leaves = rows.ListLeaves(group);
+  return environment.random.DrawElement(leaves);
+}
 
 const MemoryGroup* Cluster::FindDurableGroup(Member member, GroupId group) const {
   if (const auto destroyed = destroyed_disks.find(member); destroyed != destroyed_disks.end()) {
-    return destroyed->second.FindGroup(group);
+    return FindCopy(destroyed->second, group);
   }
-  return GetMap().GetMember(member.node) == member ? nodes[member.node].GetDurableImage().FindGroup(group) : nullptr;
+  return GetMap().GetMember(member.node) == member ? FindCopy(nodes[member.node].GetDurableImage(), group) : nullptr;
 }
 
 Sequence Cluster::GetSavedSequence(NodeId node) const {
@@ -63,6 +101,15 @@ void Cluster::SendCommand(const AdminRequest& request) {
 bool HoldsEntry(const MemoryGroup* group, LogPosition position) {
   return group != nullptr &&
          (group->snapshot.applied.index >= position.index || FindTailEntry(*group, position) != nullptr);
+}
+
+LogIndex FindLogOnlyIndex(const MemoryImage& image, GroupId group) {
+  const MemoryGroup* marks = image.FindGroup(kLogOnlyGroup);
+  const MemoryGroup* copy = image.FindGroup(group);
+  const MemoryObject* mark = marks != nullptr ? marks->FindObject(fmt::format("log-only {}", group)) : nullptr;
+  if (mark == nullptr || (copy != nullptr && copy->snapshot.lineage >= kDamagedLineage)) return 0;
+  const LogOnlyState state = Decode<LogOnlyState>(mark->stored.record.metadata).value();
+  return state.is_complete ? 0 : state.start.index;
 }
 
 bool HoldsPayload(const MemoryGroup* group, const ObjectRecord& record) {

@@ -17,15 +17,21 @@ namespace kaskade::simulation {
 
 // The processes of a run, and the damage that has been done to them.
 struct Cluster {
-  explicit Cluster(Environment& run_environment)
-      : environment(run_environment), fabric(environment), etcd(environment), history(environment) {}
+  explicit Cluster(Environment& run_environment);
 
   const ClusterMap& GetMap() const { return history.GetState().map; }
+  // Returns the group that stands for the leaf `group` in `image`: that, or an ancestor that it has yet to fork.
+  GroupId FindStoredId(const MemoryImage& image, GroupId group) const;
+  const MemoryGroup* FindCopy(const MemoryImage& image, GroupId group) const {
+    return image.FindGroup(FindStoredId(image, group));
+  }
+  // Returns a random leaf whose range overlaps that of `group`.
+  GroupId DrawLeaf(GroupId group) const;
   // Returns what `member` holds durably of `group`, or held when it was destroyed. Returns null if it holds nothing.
   const MemoryGroup* FindDurableGroup(Member member, GroupId group) const;
   // Returns what `member` held of `group` before the rollback of `rolled_back_disk`, or null.
   const MemoryGroup* FindRolledBackGroup(Member member, GroupId group) const {
-    return rolled_back_disk && rolled_back_disk->first == member ? rolled_back_disk->second.FindGroup(group) : nullptr;
+    return rolled_back_disk && rolled_back_disk->first == member ? FindCopy(rolled_back_disk->second, group) : nullptr;
   }
   bool IsKeyInLostGroup(const std::string& key) const { return lost_groups.contains(GetMap().GetGroupOfKey(key)); }
   bool MayLoseWrites(const std::string& key) const {
@@ -57,6 +63,7 @@ struct Cluster {
   std::map<Member, MemoryImage> destroyed_disks;
   // What one member held before a rollback that the monitors may miss. No disk is damaged after it.
   std::optional<std::pair<Member, MemoryImage>> rolled_back_disk;
+  // The groups in this and the following members are leaves of the map. Children inherit their parent's entries.
   std::multiset<std::pair<GroupId, LogIndex>> corrupted_versions;
   // By key, the puts that may have lost every copy of their payload before they were committed.
   std::map<std::string, std::set<LogPosition>> destroyed_payloads;
@@ -74,6 +81,9 @@ struct Cluster {
 
 // Whether `group`, which may be null, has the log entry at `position` in its tail or has applied it.
 bool HoldsEntry(const MemoryGroup* group, LogPosition position);
+
+// Returns the index through which the copy of `group` says that it may lack records. A rebuild must lack none.
+LogIndex FindLogOnlyIndex(const MemoryImage& image, GroupId group);
 
 // Whether `group`, which may be null, has an undamaged payload for the put `record`.
 bool HoldsPayload(const MemoryGroup* group, const ObjectRecord& record);

@@ -19,13 +19,41 @@ std::string GetMetadataValue(const ObjectRecord& record, const char* name) {
   return (*MakeObjectInfo(record.key, record)).metadata[name];
 }
 
+bool IsKeyOfRange(const std::string& key, HashRange range) {
+  return IsGroupLocalKey(key) || key.starts_with(kReleasedBlobKeyPrefix) || range.ContainsHash(GetKeyHash(key));
+}
+
 }  // namespace
+
+LogEntry MakeInheritedEntry(const LogEntry& entry, HashRange range) {
+  if (!entry.record.ChangesKey()) return entry;
+  LogEntry inherited{{.position = entry.record.position}, entry.request, entry.issued_unix_us, entry.result};
+  entry.VisitChanges([&](const ObjectRecord& record) {
+    if (!IsKeyOfRange(record.key, range)) return;
+    if (!inherited.record.ChangesKey()) {
+      inherited.record = record;
+    } else {
+      (inherited.side_records ? *inherited.side_records : inherited.side_records.emplace()).push_back(record);
+    }
+  });
+  if (inherited.record == entry.record) inherited.payload = entry.payload;
+  return inherited;
+}
+
+CommittedLog::CommittedLog(const CommittedLog& parent, HashRange range)
+    : range_(range), effective_requests_(parent.effective_requests_) {
+  for (const LogEntry& entry : parent.entries_) AddEntry(MakeInheritedEntry(entry, range));
+}
 
 void CommittedLog::Append(const LogEntry& entry, const WriteRequest* request) {
   const LogPosition last = GetLastPosition();
   if (entry.index() != last.index + 1 || entry.term() < GetTerm(last)) {
     throw Failure("log order: {} is committed after {}", Describe(entry), Describe(last));
   }
+  if (MakeInheritedEntry(entry, range_).record != entry.record)
+    throw Failure("foreign key: {} is committed in another range", Describe(entry));
+  // The sibling's log checks the outcome of a request from before the split.
+  if (request != nullptr && !range_.ContainsHash(GetKeyHash(request->key))) return AddEntry(entry);
   const bool is_client_write = entry.record.ChangesKey() && !IsRetainedKey(entry.record.key);
   if (entry.record.kind == EntryKind::kPut && !is_client_write) CheckRetainedValue(entry.record);
   const bool is_decided_by_state = is_client_write || entry.result == StatusCode::kNotFound ||
@@ -40,7 +68,11 @@ void CommittedLog::Append(const LogEntry& entry, const WriteRequest* request) {
                   static_cast<int>(expected_result));
   }
   if (is_client_write) CheckSideRecords(entry, *request);
-  entries_.emplace_back(entry).VisitChanges([this](const ObjectRecord& record) {
+  AddEntry(entry);
+}
+
+void CommittedLog::AddEntry(LogEntry entry) {
+  entries_.emplace_back(std::move(entry)).VisitChanges([this](const ObjectRecord& record) {
     records_[record.key] = &record;
     if (record.kind == EntryKind::kDelete) last_delete_indexes_[record.key] = record.position.index;
   });

@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "map/retained_key.h"
 #include "simulation/describe.h"
+#include "store/reserved_groups.h"
 
 namespace kaskade::simulation {
 namespace {
@@ -78,6 +79,10 @@ std::optional<std::string> FindUncleanState(const Cluster& cluster, const Invari
     const bool is_serving = node.IsRunning() && node.GetNode()->GetDataService() != nullptr;
     if (!is_serving || !record.up || !record.in || record.slow || record.full) {
       return fmt::format("unhealthy node: n{} {}", node.GetNodeId(), Describe(record));
+    }
+    for (const auto& [group, copy] : node.GetImage().groups) {
+      if (IsPlacementGroup(group) && !map.groups.Contains(group))
+        return fmt::format("unmapped copy: n{} holds G{}", node.GetNodeId(), group);
     }
   }
   for (const GroupId group : map.groups.GetIds()) {

@@ -21,9 +21,13 @@ void DiskDamage::TakeSnapshotsPeriodically() {
   environment.Schedule(environment.scenario.fault_time / 30, [this] { TakeSnapshotsPeriodically(); });
 }
 
+bool DiskDamage::IsInGroup(const LogEntry& entry, GroupId group) const {
+  return cluster_.GetMap().GetGroupOfKey(entry.record.key) == group;
+}
+
 bool DiskDamage::HoldsIntactCopy(Member member, GroupId group, const ObjectRecord& record) const {
   return cluster_.IsIntact(member) && HoldsPayload(cluster_.FindDurableGroup(member, group), record) &&
-         HoldsPayload(cluster_.nodes[member.node].GetImage().FindGroup(group), record);
+         HoldsPayload(cluster_.FindCopy(cluster_.nodes[member.node].GetImage(), group), record);
 }
 
 bool DiskDamage::HasOtherCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const {
@@ -48,6 +52,12 @@ bool DiskDamage::CanLoseDisk(const NodeProcess& node) const {
     for (const Member voter : map.groups[group].voters) {
       if (voter.node != node.GetNodeId() && !cluster_.IsIntact(voter)) return false;
     }
+    // The checks of payloads below imply this, except in a group without any.
+    const auto is_other_whole_copy = [&](Member voter) {
+      const MemoryImage& image = cluster_.nodes[voter.node].GetDurableImage();
+      return voter.node != node.GetNodeId() && FindLogOnlyIndex(image, cluster_.FindStoredId(image, group)) == 0;
+    };
+    if (std::ranges::none_of(map.groups[group].voters, is_other_whole_copy)) return false;
     const CommittedLog& log = invariants_.GetLog(group);
     for (const auto& [key, record] : log.GetRecords()) {
       if (record->kind == EntryKind::kPut && !HasOtherCopy(group, *record, node.GetNodeId())) return false;
@@ -55,10 +65,10 @@ bool DiskDamage::CanLoseDisk(const NodeProcess& node) const {
     // An entry that is not yet committed may have lost its other payload to earlier damage.
     for (const NodeProcess& holder : cluster_.nodes) {
       for (const MemoryImage* image : {&holder.GetImage(), &holder.GetDurableImage()}) {
-        const MemoryGroup* stored = image->FindGroup(group);
+        const MemoryGroup* stored = cluster_.FindCopy(*image, group);
         if (stored == nullptr) continue;
         for (const LogEntry& entry : stored->tail) {
-          if (entry.index() <= log.GetLastPosition().index) continue;
+          if (entry.index() <= log.GetLastPosition().index || !IsInGroup(entry, group)) continue;
           const bool may_be_damaged = entry.record.blob ? !cluster_.destroyed_disks.empty() : entry.LacksPayload();
           if (may_be_damaged && !HasOtherCopy(group, entry.record, node.GetNodeId())) return false;
         }
@@ -161,10 +171,10 @@ void DiskDamage::CorruptPayload(NodeProcess& node, GroupId group) {
 void DiskDamage::CorruptCopy(NodeProcess& node, GroupId group, const ObjectRecord& record) {
   const NodeId id = node.GetNodeId();
   if (!node.IsRunning() || !(HasOtherCopy(group, record, id) || HasPastMemberCopy(group, record, id))) return;
-  const MemoryGroup* copy = node.GetImage().FindGroup(group);
+  const MemoryGroup* copy = cluster_.FindCopy(node.GetImage(), group);
   const MemoryObject* object = copy != nullptr ? copy->FindObject(record.key) : nullptr;
   if (object == nullptr || object->stored.record.position != record.position || !HoldsPayload(copy, record)) return;
-  if (!node.GetStore()->CorruptPayload(group, record.key)) return;
+  if (!node.GetStore()->CorruptPayload(cluster_.FindStoredId(node.GetImage(), group), record.key)) return;
   KASKADE_TRACE(cluster_.environment, "FAULT n{} corrupts {}", id, record.key);
   cluster_.corrupted_versions.emplace(group, record.position.index);
 }
@@ -172,18 +182,18 @@ void DiskDamage::CorruptCopy(NodeProcess& node, GroupId group, const ObjectRecor
 void DiskDamage::CorruptTail(NodeProcess& node, GroupId group) {
   const auto is_intact = [&](Member voter) { return cluster_.IsIntact(voter); };
   MemoryImage image = node.GetImage();
-  const auto stored = image.groups.find(group);
+  const auto stored = image.groups.find(cluster_.FindStoredId(image, group));
   if (cluster_.rolled_back_disk || stored == image.groups.end() || cluster_.lost_groups.contains(group) ||
       !std::ranges::all_of(cluster_.GetMap().groups[group].voters, is_intact)) {
     return;
   }
   for (LogEntry& entry : stored->second.tail) {
     if (!entry.payload || entry.record.size == 0 || cluster_.environment.random.DrawFlag(0.3)) continue;
-    if (cluster_.corrupted_versions.contains({group, entry.index()})) continue;
+    if (!IsInGroup(entry, group) || cluster_.corrupted_versions.contains({group, entry.index()})) continue;
     const bool is_committed = invariants_.GetLog(group).FindEntry(entry.record.position) != nullptr;
     // The other holder may have been a learner that is about to become a voter.
     const bool has_lost_copy = std::ranges::any_of(cluster_.destroyed_disks, [&](const auto& disk) {
-      return HoldsPayload(disk.second.FindGroup(group), entry.record);
+      return HoldsPayload(cluster_.FindCopy(disk.second, group), entry.record);
     });
     if ((is_committed || has_lost_copy) && !HasOtherCopy(group, entry.record, node.GetNodeId())) continue;
     if (!HasOtherCopy(group, entry.record, node.GetNodeId()))
@@ -195,11 +205,11 @@ void DiskDamage::CorruptTail(NodeProcess& node, GroupId group) {
 
 bool DiskDamage::DestroyUncommittedPayloads(NodeProcess& holder, NodeProcess& other, GroupId group) {
   MemoryImage image = holder.GetImage();
-  const auto stored = image.groups.find(group);
+  const auto stored = image.groups.find(cluster_.FindStoredId(image, group));
   if (&holder == &other || stored == image.groups.end() || !CanLoseDisk(other)) return false;
   bool has_damaged = false;
   for (LogEntry& entry : stored->second.tail) {
-    if (!entry.payload || entry.record.size == 0) continue;
+    if (!entry.payload || entry.record.size == 0 || !IsInGroup(entry, group)) continue;
     if (entry.index() <= invariants_.GetLog(group).GetLastPosition().index) continue;
     CorruptEntry(holder, group, entry);
     cluster_.destroyed_payloads[entry.record.key].insert(entry.record.position);

@@ -34,6 +34,8 @@ class DiskDamage {
 
  private:
   void TakeSnapshotsPeriodically();
+  // The tail of a copy that has yet to fork also has the entries of other leaves than `group`.
+  bool IsInGroup(const LogEntry& entry, GroupId group) const;
   bool HoldsIntactCopy(Member member, GroupId group, const ObjectRecord& record) const;
   // Whether a voter, or a past member that cannot be released yet, has the payload on a node other than `lost_node`.
   bool HasOtherCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const;

@@ -82,6 +82,7 @@ void FaultInjector::HandleMessage(PeerId sender, PeerId receiver, const Message&
 
 void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
   if (!environment_.AreFaultsActive()) return;
+  group = cluster_.DrawLeaf(group);
   const auto kind = static_cast<FaultKind>(DrawWeightedIndex(random_, environment_.scenario.fault_weights));
   const Duration max_duration = environment_.scenario.max_fault_duration;
   const TimePoint end_time = environment_.GetFaultEnd(random_.DrawFlag(0.5) ? random_.DrawDuration(1ms, max_duration)
@@ -142,6 +143,8 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
       return RestartBeforeReplies(node, end_time);
     case FaultKind::kAppointPrimary:
       return editor_.AppointPrimary(group);
+    case FaultKind::kSplitGroup:
+      return SplitGroup(group, end_time);
     case FaultKind::kOfferBallot:
       return OfferBallot(group);
     case FaultKind::kMarkDown:
@@ -205,6 +208,14 @@ void FaultInjector::InjectNetworkFault(FaultKind kind, NodeProcess& node, TimePo
   }
 }
 
+// Some members learn of it late, so that the parent goes on beside its children.
+void FaultInjector::SplitGroup(GroupId group, TimePoint end_time) {
+  for (const NodeId node : ListMemberNodes(cluster_.GetMap().groups[group])) {
+    if (random_.DrawFlag(0.2)) cluster_.fabric.HoldMessages<MapUpdate>(cluster_.nodes[node], end_time);
+  }
+  editor_.SplitGroup(group);
+}
+
 // A takeover without a cause, often with an offer that arrives late or a voter that forgets it.
 void FaultInjector::OfferBallot(GroupId group) {
   const VoterSet& voters = cluster_.GetMap().groups[group].voters;
@@ -243,7 +254,7 @@ void FaultInjector::PlanFollowerCut(GroupId group) {
 
 void FaultInjector::CutOffFollowers(const FollowerCut& cut) {
   if (environment_.GetTime() >= cut.end_time) return;
-  const GroupRow row = cluster_.GetMap().groups[cut.group];
+  const GroupRow row = cluster_.GetMap().groups[cluster_.DrawLeaf(cut.group)];
   for (const Member voter : row.voters) {
     if (voter == row.primary) continue;
     NodeProcess& follower = cluster_.nodes[voter.node];

@@ -31,6 +31,7 @@ class FaultInjector {
   // Injects a fault of a random kind that concerns `node` or `group`.
   void InjectFault(NodeProcess& node, GroupId group);
   void InjectNetworkFault(FaultKind kind, NodeProcess& node, TimePoint end_time);
+  void SplitGroup(GroupId group, TimePoint end_time);
   void OfferBallot(GroupId group);
   // Leaves the other voters on an old row while the primary changes its voters, which is what rule V's mark is for.
   // The cut starts before the mark is sent, or just when the primary asks for the swap.

@@ -57,9 +57,9 @@ void FeedConsumer::DestroyActor() {
 }
 
 void FeedConsumer::StartRead() {
-  for (auto group = static_cast<GroupId>(round_start_indexes_.size()); group < cluster_.GetMap().groups.GetCount();
-       ++group) {
-    round_start_indexes_.push_back(invariants_.GetLog(group).GetLastPosition().index);
+  if (round_start_indexes_.empty()) {
+    for (const GroupId group : cluster_.GetMap().groups.GetIds())
+      round_start_indexes_[group] = invariants_.GetLog(group).GetLastPosition().index;
   }
   core_->ReadChanges(stream_, [this](const Result<ChangePage>& page) { HandlePage(page); });
 }
@@ -112,32 +112,41 @@ void FeedConsumer::ApplyChange(const Change& change) {
 void FeedConsumer::CheckCompleteGroups() const {
   for (const auto& [group, progress] : stream_->groups) {
     const ChangeCursor::Group& cursor = stream_->cursor.groups[progress.cursor_index];
-    if (IsLost(group) || !cursor.feed.IsComplete()) continue;
-    const CommittedLog& log = invariants_.GetLog(group);
-    if (cursor.feed.position > log.GetLastPosition().index) throw Failure("feed: group {} is read past its log", group);
-    const auto expected_records = ReplayLog(log, cursor.feed.position);
-    for (const auto& [key, newest] : log.GetRecords()) {
-      const auto record = expected_records.find(key);
-      const bool exists = record != expected_records.end() && record->second->kind == EntryKind::kPut;
-      const auto copied = copy_.find(key);
-      if (copied == copy_.end() ? !exists : exists && copied->second.version == record->second->position) continue;
-      throw Failure("feed: wrong copy of {:?} at index {} of group {}", key, cursor.feed.position, group);
-    }
+    if (!cursor.feed.IsComplete()) continue;
+    for (const GroupId leaf : cluster_.GetMap().groups.ListLeaves(group)) CheckCompleteLeaf(leaf, cursor.feed.position);
+  }
+}
+
+void FeedConsumer::CheckCompleteLeaf(GroupId group, LogIndex position) const {
+  if (IsLost(group)) return;
+  const CommittedLog& log = invariants_.GetLog(group);
+  if (position > log.GetLastPosition().index) throw Failure("feed: group {} is read past its log", group);
+  const auto expected_records = ReplayLog(log, position);
+  for (const auto& [key, newest] : log.GetRecords()) {
+    const auto record = expected_records.find(key);
+    const bool exists = record != expected_records.end() && record->second->kind == EntryKind::kPut;
+    const auto copied = copy_.find(key);
+    if (copied == copy_.end() ? !exists : exists && copied->second.version == record->second->position) continue;
+    throw Failure("feed: wrong copy of {:?} at index {} of group {}", key, position, group);
   }
 }
 
 void FeedConsumer::CheckRound() const {
-  for (GroupId group = 0; group < round_start_indexes_.size(); ++group) {
-    if (IsLost(group)) continue;
-    const CommittedLog& log = invariants_.GetLog(group);
-    for (const auto& [key, record] : ReplayLog(log, round_start_indexes_[group])) {
-      const auto copied = copy_.find(key);
-      if (copied != copy_.end() ? copied->second.version >= record->position
-                                : log.HasDeleteAfter(key, record->position.index - 1)) {
-        continue;
-      }
-      throw Failure("feed: a current page has not shown {}", Describe(*record));
+  for (const auto& [group, index] : round_start_indexes_) {
+    for (const GroupId leaf : cluster_.GetMap().groups.ListLeaves(group)) CheckShownEntries(leaf, index);
+  }
+}
+
+void FeedConsumer::CheckShownEntries(GroupId group, LogIndex through_index) const {
+  if (IsLost(group)) return;
+  const CommittedLog& log = invariants_.GetLog(group);
+  for (const auto& [key, record] : ReplayLog(log, through_index)) {
+    const auto copied = copy_.find(key);
+    if (copied != copy_.end() ? copied->second.version >= record->position
+                              : log.HasDeleteAfter(key, record->position.index - 1)) {
+      continue;
     }
+    throw Failure("feed: a current page has not shown {}", Describe(*record));
   }
 }
 

@@ -36,8 +36,10 @@ class FeedConsumer final : public Process {
   void ApplyChange(const Change& change);
   // The copy of a group whose cursor is complete is its state at that position.
   void CheckCompleteGroups() const;
+  void CheckCompleteLeaf(GroupId group, LogIndex position) const;
   // A current page has shown every entry that was applied anywhere when its round began.
   void CheckRound() const;
+  void CheckShownEntries(GroupId group, LogIndex through_index) const;
   bool IsLost(GroupId group) const { return cluster_.lost_groups.contains(group); }
 
   Cluster& cluster_;
@@ -47,7 +49,7 @@ class FeedConsumer final : public Process {
   Copy copy_;
   std::unique_ptr<ClientCore> core_;
   std::shared_ptr<ChangeStreamState> stream_;
-  std::vector<LogIndex> round_start_indexes_;  // By group; empty between rounds.
+  std::map<GroupId, LogIndex> round_start_indexes_;  // Of the leaves at the start of the round; empty between rounds.
   uint64_t round_count_ = 0;
 };
 

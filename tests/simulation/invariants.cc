@@ -3,27 +3,15 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/instrumentation.h"
 #include "map/retained_key.h"
 #include "replication/catch_up/log_only.h"
 #include "simulation/describe.h"
 #include "store/reserved_groups.h"
 
 namespace kaskade::simulation {
-namespace {
 
-// Returns the index through which the copy of `group` says that it may lack records. A rebuild must lack none.
-LogIndex FindLogOnlyIndex(const MemoryImage& image, GroupId group) {
-  const MemoryGroup* marks = image.FindGroup(kLogOnlyGroup);
-  const MemoryGroup* copy = image.FindGroup(group);
-  const MemoryObject* mark = marks != nullptr ? marks->FindObject(fmt::format("log-only {}", group)) : nullptr;
-  if (mark == nullptr || (copy != nullptr && copy->snapshot.lineage >= kDamagedLineage)) return 0;
-  const LogOnlyState state = Decode<LogOnlyState>(mark->stored.record.metadata).value();
-  return state.is_complete ? 0 : state.start.index;
-}
-
-}  // namespace
-
-Invariants::Invariants(Cluster& cluster) : cluster_(cluster), logs_(cluster.environment.scenario.monitor.group_count) {
+Invariants::Invariants(Cluster& cluster) : cluster_(cluster) {
   cluster.fabric.AddObserver(std::bind_front(&Invariants::HandleMessage, this));
   cluster.history.AddObserver(std::bind_front(&Invariants::HandleEpoch, this));
   CheckAllPayloadsPeriodically();
@@ -32,6 +20,14 @@ Invariants::Invariants(Cluster& cluster) : cluster_(cluster), logs_(cluster.envi
 void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) {
   last_copies_.HandleApply(node, group, entry);
   if (node == cluster_.late_node) return;  // It may still apply entries of the abandoned history.
+  for (const GroupId leaf : GetRows().ListLeaves(group)) {
+    if (leaf == group) return ApplyToLeaf(node, leaf, lineage, entry);
+    KASKADE_COVER("simulation: a member of a retired group applies an entry");
+    ApplyToLeaf(node, leaf, lineage, MakeInheritedEntry(entry, GetRows().GetTree().GetRange(leaf)));
+  }
+}
+
+void Invariants::ApplyToLeaf(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) {
   if (IsLost(group)) return unchecked_entries_.push_back({node, group, lineage, entry.record});
   CommittedLog& log = logs_[group];
   if (entry.index() <= log.GetLastPosition().index) {
@@ -50,35 +46,46 @@ void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const Lo
 }
 
 void Invariants::HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) {
-  if (group == kLogOnlyGroup && Decode<LogOnlyState>(record.metadata).value().is_complete)
-    CheckBackfilledCopy(node, static_cast<GroupId>(record.position.index - 1));
-  if (group >= logs_.size()) return;  // A node's own record in a reserved group.
+  if (group == kLogOnlyGroup && Decode<LogOnlyState>(record.metadata).value().is_complete) {
+    for (const GroupId leaf : GetRows().ListLeaves(static_cast<GroupId>(record.position.index - 1)))
+      CheckBackfilledCopy(node, leaf);
+  }
+  if (!IsPlacementGroup(group)) return;  // A node's own record.
   KASKADE_TRACE(cluster_.environment, "n{} installs G{} {}", node, group, Describe(record));
-  const LogEntry* committed = logs_[group].FindEntry(record.position);
-  const ObjectRecord* change = committed != nullptr ? committed->FindChange(record.key) : nullptr;
-  if (IsLost(group) || (change != nullptr && *change == record)) return;
-  throw Failure("divergence: n{} installs {} in G{}, which is not committed", node, Describe(record), group);
+  for (const GroupId leaf : GetRows().ListLeaves(group)) {
+    if (leaf != group && !MakeInheritedEntry({record}, GetRows().GetTree().GetRange(leaf)).record.ChangesKey())
+      continue;
+    const LogEntry* committed = logs_[leaf].FindEntry(record.position);
+    const ObjectRecord* change = committed != nullptr ? committed->FindChange(record.key) : nullptr;
+    if (IsLost(leaf) || (change != nullptr && *change == record)) continue;
+    throw Failure("divergence: n{} installs {} in G{}, which is not committed", node, Describe(record), leaf);
+  }
 }
 
 void Invariants::HandleInstallSnapshot(NodeId node, GroupId group, const GroupSnapshot& snapshot) {
-  if (group >= logs_.size()) return;
   KASKADE_TRACE(cluster_.environment, "n{} installs G{} snapshot {}", node, group, Describe(snapshot.applied));
-  // Rule X: the source of a lineage applies its tail directly before the snapshot that starts that lineage.
-  for (AppliedEntry& applied : unchecked_entries_) {
-    if (applied.node == node && applied.group == group && snapshot.applied.term + 1 == snapshot.lineage)
-      applied.lineage = snapshot.lineage;
+  for (const GroupId leaf : GetRows().ListLeaves(group)) {
+    // Rule X: the source of a lineage applies its tail directly before the snapshot that starts that lineage.
+    for (AppliedEntry& applied : unchecked_entries_) {
+      if (applied.node == node && applied.group == leaf && snapshot.applied.term + 1 == snapshot.lineage)
+        applied.lineage = snapshot.lineage;
+    }
+    if (IsLost(leaf) || snapshot.applied.index == 0) continue;
+    if (logs_[leaf].FindEntry(snapshot.applied) == nullptr) {
+      throw Failure("divergence: n{} installs snapshot {} in G{}, which is not committed", node,
+                    Describe(snapshot.applied), leaf);
+    }
+    CheckCopiedRecords(node, leaf, group, snapshot);
   }
-  if (IsLost(group) || snapshot.applied.index == 0) return;
-  if (logs_[group].FindEntry(snapshot.applied) != nullptr) return CheckCopiedRecords(node, group, snapshot);
-  throw Failure("divergence: n{} installs snapshot {} in G{}, which is not committed", node, Describe(snapshot.applied),
-                group);
 }
 
-void Invariants::CheckCopiedRecords(NodeId node, GroupId group, const GroupSnapshot& snapshot) const {
+void Invariants::CheckCopiedRecords(NodeId node, GroupId group, GroupId stored_id,
+                                    const GroupSnapshot& snapshot) const {
   if (snapshot.lineage != 0 || node == cluster_.late_node) return;
-  const MemoryGroup* copy = cluster_.nodes[node].GetImage().FindGroup(group);
+  const MemoryImage& image = cluster_.nodes[node].GetImage();
+  const MemoryGroup* copy = image.FindGroup(stored_id);
   // CheckBackfilledCopy covers the records through that index.
-  const LogIndex log_only_index = FindLogOnlyIndex(cluster_.nodes[node].GetImage(), group);
+  const LogIndex log_only_index = FindLogOnlyIndex(image, stored_id);
   for (const auto& [key, record] : logs_[group].GetRecords()) {
     if (record->position.index > snapshot.applied.index || record->position.index <= log_only_index) continue;
     const MemoryObject* object = copy != nullptr ? copy->FindObject(key) : nullptr;
@@ -100,7 +107,7 @@ void Invariants::HandleEventEnd() {
 }
 
 void Invariants::HandleDurableChange(NodeId /*node*/) {
-  for (GroupId group = 0; group < logs_.size(); ++group) CheckEntryCopies(group, logs_[group].GetLastPosition());
+  for (const GroupId group : GetRows().GetIds()) CheckEntryCopies(group, logs_[group].GetLastPosition());
 }
 
 void Invariants::HandleMessage(PeerId sender, PeerId receiver, const Message& message) {
@@ -137,7 +144,7 @@ void Invariants::HandleWriteReply(const NodeProcess& primary, PeerId client, con
   for (const SideWrite& write : request.batch ? request.batch->side_writes : std::vector<SideWrite>()) {
     if (!IsGroupLocalKey(write.key)) last_copies_.AddAcknowledgement(write.key, reply.position);
   }
-  const GroupId group = request.header.group;
+  const GroupId group = cluster_.GetMap().GetGroupOfKey(request.key);
   const Epoch lineage = cluster_.GetMap().groups[group].lineage;
   if (reply.header.row_version.value() >= lineage && reply.position.term < lineage) {
     throw Failure("lost lineage: {} of G{} is acknowledged in lineage {}", Describe(reply.position), group, lineage);
@@ -165,6 +172,12 @@ void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) 
       throw Failure("false rollback: the intact store of n{} gets a new generation", change.node);
     }
     cluster_.destroyed_disks.emplace(before, cluster_.nodes[change.node].GetImage());
+  }
+  for (const GroupId parent : ListRetiredGroups(previous, delta)) {
+    for (const GroupId leaf : GetRows().ListLeaves(parent)) {
+      logs_.erase(leaf);  // Of an abandoned split.
+      logs_.try_emplace(leaf, logs_[parent], GetRows().GetTree().GetRange(leaf));
+    }
   }
   for (const RowChange& change : delta.rows) {
     CheckEntryCopies(change.group, logs_[change.group].GetLastPosition());
@@ -215,11 +228,11 @@ void Invariants::CheckPayloadCopies(GroupId group, const ObjectRecord& record) c
   if (record.kind != EntryKind::kPut || IsLost(group)) return;
   size_t count = 0;
   for (const NodeProcess& node : cluster_.nodes)
-    count += HoldsPayload(node.GetDurableImage().FindGroup(group), record) ? 1 : 0;
+    count += HoldsPayload(cluster_.FindCopy(node.GetDurableImage(), group), record) ? 1 : 0;
   for (const auto& [member, image] : cluster_.destroyed_disks)
-    count += HoldsPayload(image.FindGroup(group), record) ? 1 : 0;
+    count += HoldsPayload(cluster_.FindCopy(image, group), record) ? 1 : 0;
   if (cluster_.rolled_back_disk)
-    count += HoldsPayload(cluster_.rolled_back_disk->second.FindGroup(group), record) ? 1 : 0;
+    count += HoldsPayload(cluster_.FindCopy(cluster_.rolled_back_disk->second, group), record) ? 1 : 0;
   if (count == 0 || count + cluster_.corrupted_versions.count({group, record.position.index}) < 2) {
     throw Failure("payload copies: committed {} of G{} is durable on {} disks", Describe(record), group, count);
   }
@@ -229,7 +242,8 @@ void Invariants::CheckAcknowledgedCopies(const NodeProcess& primary, GroupId gro
   if (IsLost(group)) return;
   const bool is_put = record.kind == EntryKind::kPut;
   const auto holds = [&](const MemoryImage& image) {
-    return is_put ? HoldsPayload(image.FindGroup(group), record) : HoldsEntry(image.FindGroup(group), record.position);
+    const MemoryGroup* copy = cluster_.FindCopy(image, group);
+    return is_put ? HoldsPayload(copy, record) : HoldsEntry(copy, record.position);
   };
   size_t count = is_put ? cluster_.corrupted_versions.count({group, record.position.index}) : 0;
   for (const NodeProcess& node : cluster_.nodes) count += holds(node.GetDurableImage()) ? 1 : 0;
@@ -254,7 +268,8 @@ void Invariants::CheckCommittedPayload(GroupId group, const ObjectRecord& record
 
 void Invariants::CheckBackfilledCopy(NodeId node, GroupId group) const {
   if (IsLost(group) || node == cluster_.late_node) return;
-  const MemoryGroup& copy = *cluster_.nodes[node].GetImage().FindGroup(group);
+  const MemoryGroup& copy = *cluster_.FindCopy(cluster_.nodes[node].GetImage(), group);
+  if (copy.snapshot.lineage >= kDamagedLineage) return;  // It has inherited the mark of an earlier backfill.
   std::map<std::string, const ObjectRecord*> expected_records;
   for (const LogEntry& entry : logs_[group].GetEntries()) {
     if (entry.index() > copy.snapshot.applied.index) break;
@@ -270,7 +285,7 @@ void Invariants::CheckBackfilledCopy(NodeId node, GroupId group) const {
 }
 
 void Invariants::CheckAllPayloadsPeriodically() {
-  for (GroupId group = 0; group < logs_.size(); ++group) {
+  for (const GroupId group : GetRows().GetIds()) {
     for (const auto& [key, record] : logs_[group].GetRecords()) CheckCommittedPayload(group, *record);
   }
   cluster_.environment.Schedule(40ms, [this] { CheckAllPayloadsPeriodically(); });
@@ -283,7 +298,8 @@ void Invariants::ClaimCommitted(GroupId group, LogPosition position, const char*
 
 void Invariants::CheckClaims() const {
   for (const Claim& claim : claims_) {
-    if (IsLost(claim.group) || logs_[claim.group].FindEntry(claim.position) != nullptr) continue;
+    const auto lacks_entry = [&](GroupId leaf) { return !IsLost(leaf) && !logs_[leaf].FindEntry(claim.position); };
+    if (std::ranges::none_of(GetRows().ListLeaves(claim.group), lacks_entry)) continue;
     throw Failure("vanished write: {} returned {} of G{}, which was never committed", claim.claimant,
                   Describe(claim.position), claim.group);
   }

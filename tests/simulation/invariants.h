@@ -18,7 +18,7 @@ class Invariants final : public StoreObserver {
  public:
   explicit Invariants(Cluster& cluster);
 
-  // It stops growing once the group is lost.
+  // Of a leaf of the map. It stops growing once the group is lost.
   const CommittedLog& GetLog(GroupId group) const { return logs_[group]; }
   // Notes that somebody was told that the entry at `position` is committed. It must be on 2 voters now, and
   // CheckClaims verifies that it stayed.
@@ -26,6 +26,7 @@ class Invariants final : public StoreObserver {
   // Requires: every entry that will ever be committed has been applied.
   void CheckClaims() const;
 
+  // In these, `group` may be retired. What its member does then holds for each of its leaves.
   void HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) override;
   void HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) override;
   void HandleInstallSnapshot(NodeId node, GroupId group, const GroupSnapshot& snapshot) override;
@@ -49,6 +50,7 @@ class Invariants final : public StoreObserver {
     ObjectRecord record;
   };
 
+  void ApplyToLeaf(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry);
   void HandleMessage(PeerId sender, PeerId receiver, const Message& message);
   void HandleWriteReply(const NodeProcess& primary, PeerId client, const WriteReply& reply);
   // Rule E2: the witness file of `node` durably holds the promise of `reply`, or a later base.
@@ -57,7 +59,8 @@ class Invariants final : public StoreObserver {
   // Checks that no rack holds two voters or two targets of a row in `delta`, while the cluster has had 3 racks.
   void CheckRacks(const MapDelta& delta);
   // Rules C and G: a copy that takes the position of `snapshot` has every record that is not replaced after it.
-  void CheckCopiedRecords(NodeId node, GroupId group, const GroupSnapshot& snapshot) const;
+  // The node stores the leaf `group` under `stored_id`.
+  void CheckCopiedRecords(NodeId node, GroupId group, GroupId stored_id, const GroupSnapshot& snapshot) const;
   void CheckEntryCopies(GroupId group, LogPosition position) const;
   void CheckPayloadCopies(GroupId group, const ObjectRecord& record) const;
   // Checks the payload of a put, and otherwise the entry. A destroyed disk counts only if `primary` has just received a
@@ -69,9 +72,10 @@ class Invariants final : public StoreObserver {
   void CheckBackfilledCopy(NodeId node, GroupId group) const;
   void CheckAllPayloadsPeriodically();
   bool IsLost(GroupId group) const { return cluster_.lost_groups.contains(group); }
+  const LeafTable& GetRows() const { return cluster_.GetMap().groups; }
 
   Cluster& cluster_;
-  std::vector<CommittedLog> logs_;
+  mutable std::map<GroupId, CommittedLog> logs_;                                      // An absent one is empty.
   std::map<std::tuple<GroupId, Epoch, LogIndex>, ObjectRecord> restarted_histories_;  // By group, lineage and index.
   std::vector<AppliedEntry> unchecked_entries_;  // Applied to lost groups in the current event.
   std::map<RequestId, WriteRequest> requests_;

@@ -9,8 +9,16 @@
 namespace kaskade::simulation {
 namespace {
 
-bool HoldsVersion(const MemoryImage& image, GroupId group, const ObjectRecord& record) {
-  const MemoryGroup* copy = image.FindGroup(group);
+// Each disk may have the key in a group of another depth.
+const MemoryGroup* FindCopyOfKey(const MemoryImage& image, GroupTree tree, const std::string& key) {
+  for (const auto& [group, copy] : image.groups) {
+    if (IsPlacementGroup(group) && tree.ContainsHash(group, GetKeyHash(key))) return &copy;
+  }
+  return nullptr;
+}
+
+bool HoldsVersion(const MemoryImage& image, GroupTree tree, const ObjectRecord& record) {
+  const MemoryGroup* copy = FindCopyOfKey(image, tree, record.key);
   if (copy == nullptr) return false;
   const MemoryObject* object = copy->FindObject(record.key);
   return (object != nullptr && object->stored.record == record) ||
@@ -21,12 +29,12 @@ bool HoldsVersion(const MemoryImage& image, GroupId group, const ObjectRecord& r
 }
 
 // A blob that the quarantine has yet to copy must still be in its group.
-bool HasQuarantined(const MemoryImage& image, GroupId group, const ObjectRecord& record) {
+bool HasQuarantined(const MemoryImage& image, GroupTree tree, const ObjectRecord& record) {
   return std::ranges::any_of(std::array{kQuarantineGroup, kExpiringQuarantineGroup}, [&](GroupId area) {
     const MemoryGroup* versions = image.FindGroup(area);
     const MemoryObject* object =
         versions != nullptr ? versions->FindObject(MakeQuarantineKey({record.key, record.position})) : nullptr;
-    const MemoryGroup* copy = image.FindGroup(group);
+    const MemoryGroup* copy = FindCopyOfKey(image, tree, record.key);
     return object != nullptr &&
            (!object->stored.missing || (record.blob && copy != nullptr && copy->blobs.contains(*record.blob)));
   });
@@ -46,7 +54,8 @@ void LastCopyCheck::HandleApply(NodeId node, GroupId group, const LogEntry& entr
 void LastCopyCheck::HandleDrop(NodeId node, GroupId group, const ObjectRecord& record) const {
   const std::pair version(record.key, record.position);
   if (!acknowledged_.contains(version) || superseded_.contains(version)) return;
-  const auto holds_version = [&](const MemoryImage& image) { return HoldsVersion(image, group, record); };
+  const GroupTree tree = cluster_.GetMap().groups.GetTree();
+  const auto holds_version = [&](const MemoryImage& image) { return HoldsVersion(image, tree, record); };
   // A fault that has destroyed the other copies is not this store's doing.
   if (std::ranges::any_of(cluster_.nodes, holds_version, &NodeProcess::GetImage) ||
       std::ranges::any_of(cluster_.destroyed_disks, [&](const auto& disk) { return holds_version(disk.second); }) ||
@@ -54,7 +63,7 @@ void LastCopyCheck::HandleDrop(NodeId node, GroupId group, const ObjectRecord& r
     return;
   }
   if (std::ranges::none_of(cluster_.nodes,
-                           [&](const NodeProcess& holder) { return HasQuarantined(holder.GetImage(), group, record); }))
+                           [&](const NodeProcess& holder) { return HasQuarantined(holder.GetImage(), tree, record); }))
     throw Failure("last copy: n{} erases the acknowledged {} of G{}", node, Describe(record), group);
   KASKADE_COVER("simulation: only a quarantine holds an acknowledged write");
 }

@@ -24,8 +24,20 @@ void MapEditor::SubmitFault(std::function<void(EpochBuilder&)> edit) {
   });
 }
 
+void MapEditor::SubmitGroupFault(GroupId group, std::function<void(EpochBuilder&)> edit) {
+  SubmitFault([group, edit = std::move(edit)](EpochBuilder& builder) {
+    if (Contains(builder.GetGroupIds(), group)) edit(builder);
+  });
+}
+
+void MapEditor::SplitGroup(GroupId group) {
+  SubmitGroupFault(group, [this, group](EpochBuilder& builder) {
+    if (builder.GetGroupCount() < cluster_.environment.scenario.max_group_count) builder.SplitGroup(group);
+  });
+}
+
 void MapEditor::AppointPrimary(GroupId group) {
-  SubmitFault([this, group](EpochBuilder& builder) {
+  SubmitGroupFault(group, [this, group](EpochBuilder& builder) {
     builder.StartTerm(group, cluster_.environment.random.DrawElement(builder.GetRow(group).voters));
   });
 }
@@ -39,7 +51,7 @@ void MapEditor::MarkDown(NodeId node) {
 }
 
 void MapEditor::ReplaceTarget(GroupId group) {
-  SubmitFault([this, group](EpochBuilder& builder) {
+  SubmitGroupFault(group, [this, group](EpochBuilder& builder) {
     Random& random = cluster_.environment.random;
     const NodeId node = random.DrawIndex(cluster_.nodes.size());
     TargetSet& targets = builder.EditRow(group).targets;
@@ -85,7 +97,7 @@ std::vector<NodeId> MapEditor::RankSurvivors(GroupId group) const {
 bool MapEditor::LacksHistory(GroupId group) const {
   const GroupRow& row = cluster_.GetMap().groups[group];
   const auto lacks_history = [&](Member voter) {
-    const MemoryGroup* copy = cluster_.nodes[voter.node].GetImage().FindGroup(group);
+    const MemoryGroup* copy = cluster_.FindCopy(cluster_.nodes[voter.node].GetImage(), group);
     return !cluster_.IsIntact(voter) || (copy != nullptr && copy->snapshot.lineage >= kDamagedLineage);
   };
   return std::ranges::count_if(row.voters, lacks_history) >= 2;

@@ -15,6 +15,8 @@ class MapEditor {
 
   // Starts a term with any voter, even one that is down or far behind.
   void AppointPrimary(GroupId group);
+  // Splits it in any state, unless the map has Scenario::max_group_count groups.
+  void SplitGroup(GroupId group);
   // Marks a node down whatever its health, and maybe evicts it at once.
   void MarkDown(NodeId node);
   void ReplaceTarget(GroupId group);
@@ -33,6 +35,8 @@ class MapEditor {
   void SubmitEdit(const std::function<Status(EpochBuilder&)>& edit);
   // Like SubmitEdit, but `edit` runs only while the faults last.
   void SubmitFault(std::function<void(EpochBuilder&)> edit);
+  // Like SubmitFault, but only if the monitor's map has `group`.
+  void SubmitGroupFault(GroupId group, std::function<void(EpochBuilder&)> edit);
 
   Cluster& cluster_;
   std::map<NodeId, TimePoint> drain_end_times_;

@@ -32,6 +32,10 @@ class MapHistory {
   // Returns nothing if `group` never had a row of `version`.
   // For the version of a ballot, only the members and the version of the result are right.
   std::optional<GroupRow> FindRow(GroupId group, RowVersion version) const;
+  // Requires: `group` has had a row.
+  RowVersion GetLastRowVersion(GroupId group) const {
+    return std::prev(rows_.lower_bound({group + 1, {}}))->first.second;
+  }
   void AddObserver(Observer observer) { observers_.push_back(std::move(observer)); }
 
   // Rule E. Throws a Failure unless `record` is in the history, or follows its newest epoch.

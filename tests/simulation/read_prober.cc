@@ -62,7 +62,16 @@ void ReadProber::HandleMessage(PeerId sender, PeerId receiver, const Message& me
 void ReadProber::AskNode(NodeProcess& node, size_t key_index) {
   const KeyState& state = keys_[key_index];
   const GroupId group = cluster_.GetMap().GetGroupOfKey(state.key);
-  if (!node.IsRunning() || node.GetImage().FindGroup(group) == nullptr) return;
+  if (!node.IsRunning() || cluster_.FindCopy(node.GetImage(), group) == nullptr) return;
+  // A client's map may be older than the node's, and a faulty client may choose any group.
+  Random& random = cluster_.environment.random;
+  const LeafTable& rows = cluster_.GetMap().groups;
+  GroupId asked_group = cluster_.FindStoredId(node.GetImage(), group);
+  if (!rows.GetTree().IsRoot(asked_group) && random.DrawFlag(0.2))
+    asked_group = random.DrawFlag(0.8) ? rows.GetTree().GetParent(asked_group) : random.DrawElement(rows.GetIds());
+  const RowVersion asked_version = rows.IsRetired(asked_group) && random.DrawFlag(0.5)
+                                       ? cluster_.history.GetLastRowVersion(asked_group)
+                                       : RowVersion();
   Bound bound = state.returned;
   const ObjectRecord* committed = invariants_.GetLog(group).FindRecord(state.key);
   if (committed != nullptr && committed->position.index > bound.index) {
@@ -70,8 +79,9 @@ void ReadProber::AskNode(NodeProcess& node, size_t key_index) {
   }
   const ReadPath path = cluster_.environment.random.DrawOneOf(
       {ReadPath::kPair, ReadPath::kPair, ReadPath::kPair, ReadPath::kPair, ReadPath::kConfirm, ReadPath::kPrimary});
-  questions_.push_back({key_index, path, bound});
-  node.DeliverMessage(kProber, ReadRequest{.header = {questions_.size() - 1, group},
+  if (path == ReadPath::kConfirm && !rows.GetTree().IsAncestorOrSelf(asked_group, group)) return;
+  questions_.push_back({key_index, asked_group, path, bound});
+  node.DeliverMessage(kProber, ReadRequest{.header = {questions_.size() - 1, asked_group, asked_version},
                                            .path = path,
                                            .key = state.key,
                                            .allow_pending = cluster_.environment.random.DrawFlag(0.5)});
@@ -83,18 +93,22 @@ void ReadProber::HandleReply(const ReadReply& reply) {
   KeyState& state = keys_[question.key_index];
   const GroupId group = cluster_.GetMap().GetGroupOfKey(state.key);
   if (cluster_.lost_groups.contains(group)) return;
-  Answer answer{reply, question.bound};
+  if (!cluster_.GetMap().groups.GetTree().IsAncestorOrSelf(question.group, group))
+    throw Failure("foreign read: G{} answers for {}", question.group, state.key);
+  Answer answer{reply, question.group, question.bound};
   if (question.path == ReadPath::kPrimary) return CheckResult(state, reply, answer, answer);
 
-  const std::optional<GroupRow> row = cluster_.history.FindRow(group, reply.header.row_version);
+  const std::optional<GroupRow> row = cluster_.history.FindRow(question.group, reply.header.row_version);
   if (!row) throw Failure("{} names a row that does not exist", Describe(reply));
   for (const Answer& other : state.answers) {
+    if (other.group != answer.group) continue;
     if (const ReadReply* result = DecidePairRead(*row, other.reply, reply)) CheckResult(state, *result, other, answer);
     if (const ReadReply* result = DecidePairRead(*row, reply, other.reply)) CheckResult(state, *result, answer, other);
   }
   // Of two equal answers, the one that was asked for later is the stronger test.
   std::erase_if(state.answers, [&](const Answer& other) {
-    return HaveSameContent(other.reply, reply) && other.bound.index <= answer.bound.index;
+    return other.group == answer.group && HaveSameContent(other.reply, reply) &&
+           other.bound.index <= answer.bound.index;
   });
   state.answers.push_back(std::move(answer));
   if (state.answers.size() > kMaxAnswersPerKey) state.answers.pop_front();

@@ -25,6 +25,7 @@ class ReadProber {
 
   struct Answer {
     ReadReply reply;
+    GroupId group = 0;
     Bound bound;  // When the request was sent.
   };
 
@@ -36,6 +37,7 @@ class ReadProber {
 
   struct Question {
     size_t key_index = 0;
+    GroupId group = 0;
     ReadPath path = ReadPath::kPair;
     Bound bound;
   };

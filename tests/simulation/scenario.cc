@@ -387,6 +387,16 @@ void AddIndexServers(KeyedRandom& random, Scenario& scenario) {
   }
 }
 
+// Groups split among the other faults, mostly several times. Some seeds split so often that a member misses several.
+void AddSplits(KeyedRandom& random, Scenario& scenario) {
+  scenario.max_group_count = scenario.monitor.group_count + random.DrawOneOf({1, 3, 3, 7, 12});
+  scenario.key_count = std::max(scenario.key_count, random.DrawOneOf({2U, 4U, 12U}));
+  double total_weight = 0;
+  for (const double weight : scenario.fault_weights) total_weight += weight;
+  GetWeight(scenario, FaultKind::kSplitGroup) = (1 + total_weight) * random.DrawScale(0.15, 1.5);
+  scenario.fault_gap = std::min(scenario.fault_gap, scenario.fault_time / 8);
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint32_t seed) {
@@ -434,7 +444,12 @@ Scenario DrawScenario(uint32_t seed) {
   if (KeyedRandom fork = random.Fork("releases"); !scenario.restores_etcd && fork.DrawFlag(0.05))
     FocusOnReleases(fork, scenario);
   if (!scenario.restores_etcd && random.Fork("site restore").DrawFlag(0.04)) FocusOnSiteRestore(scenario);
-  scenario.upgrades_nodes = !scenario.restores_etcd && !scenario.restores_site && random.Fork("upgrade").DrawFlag(0.1);
+  scenario.upgrades_nodes = !scenario.restores_etcd && !scenario.restores_site && seed < kFirstSplitSeed &&
+                            random.Fork("upgrade").DrawFlag(0.1);
+  GetWeight(scenario, FaultKind::kSplitGroup) = 0;
+  if (KeyedRandom fork = random.Fork("splits");
+      !scenario.upgrades_nodes && (fork.DrawFlag(0.3) || seed >= kFirstSplitSeed))
+    AddSplits(fork, scenario);
   scenario.uses_batches = !scenario.upgrades_nodes && random.Fork("batches").DrawFlag(0.25);
   if (KeyedRandom fork = random.Fork("index servers"); fork.DrawFlag(0.15)) AddIndexServers(fork, scenario);
   return scenario;

@@ -46,6 +46,7 @@ enum class FaultKind : uint8_t {
   kDestroyUncommittedPayloads,
   kOfferBallot,
   kDamageGroups,
+  kSplitGroup,
   kCount,
 };
 
@@ -101,8 +102,12 @@ struct Scenario {
   bool restores_site = false;
   bool upgrades_nodes = false;
   bool unmounts_disks = false;
-  bool uses_batches = false;  // All keys are then routed, with few different hashes.
+  uint32_t max_group_count = 0;  // Splits end there.
+  bool uses_batches = false;     // All keys are then routed, with few different hashes.
 };
+
+// Every scenario from this seed on splits groups.
+inline constexpr uint32_t kFirstSplitSeed = 1'000'000'000;
 
 Scenario DrawScenario(uint32_t seed);
 

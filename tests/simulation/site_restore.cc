@@ -22,6 +22,7 @@ SiteRestore::SiteRestore(Cluster& cluster)
 void SiteRestore::SaveSnapshot() {
   for (const NodeProcess& node : cluster_.nodes) disks_.push_back({node.GetDurableImage(), node.GetWitnessImage()});
   etcd_contents_ = cluster_.etcd.GetContents();
+  misplaced_groups_ = cluster_.misplaced_groups;
   history_checkpoint_ = cluster_.history.GetCheckpoint();
 }
 
@@ -47,7 +48,9 @@ void SiteRestore::RestoreSnapshot() {
   cluster_.history.RewindTo(history_checkpoint_);
   cluster_.late_node = late_node_.GetNodeId();
   is_late_node_severed_ = true;
-  for (const GroupId group : cluster_.GetMap().groups.GetIds()) cluster_.lost_groups.insert(group);
+  const std::vector<GroupId>& groups = cluster_.GetMap().groups.GetIds();
+  cluster_.lost_groups = {groups.begin(), groups.end()};
+  cluster_.misplaced_groups.insert(misplaced_groups_.begin(), misplaced_groups_.end());
   SeverLateNode(true);
 }
 

@@ -25,6 +25,7 @@ class SiteRestore {
   std::vector<DiskImage> disks_;  // By node.
   Etcd::Contents etcd_contents_;
   MapHistory::Checkpoint history_checkpoint_;
+  std::set<GroupId> misplaced_groups_;
   std::set<Epoch> abandoned_epochs_;
   bool is_late_node_severed_ = false;
 };

@@ -51,6 +51,7 @@ void TrustingOperator::ReleaseGroups(const std::vector<GroupId>& groups) {
     // A source that has lost its copy since then waits for declare-lost, which this operator does not run.
     if (!cluster_.environment.AreFaultsActive() || count_losses() != loss_count) return;
     for (const auto& [group, row_version, source] : plan.groups) {
+      if (!cluster_.GetMap().groups.Contains(group)) continue;
       KASKADE_TRACE(cluster_.environment, "FAULT the operator trusts the disks of G{}", group);
       const bool is_new = cluster_.lost_groups.insert(group).second;
       if (is_new && !cluster_.rolled_back_disk) cluster_.intact_released_groups.insert(group);

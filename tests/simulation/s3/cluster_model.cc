@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <memory>
-#include <span>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -12,6 +11,8 @@
 
 namespace kaskade::simulation::s3 {
 namespace {
+
+constexpr size_t kMaxLeafCount = 16;
 
 std::string DescribeResult(const Result<Version>& result) {
   return result.ok() ? fmt::format("v{}", result->index) : DescribeStatusCode(result.code());
@@ -47,6 +48,7 @@ ClusterModel::ClusterModel(Environment& environment)
   for (Group& group : groups) {
     group.last_index = uint64_t{1000} * environment.random.DrawIndex(9);  // Versions of two groups are unrelated.
     group.clock_error = environment.random.DrawFlag(0.3) ? environment.DrawClockError() : 0s;
+    leaves_.emplace(group.range.last, leaves_.size());
   }
 }
 
@@ -57,8 +59,38 @@ KeyLocation ClusterModel::Locate(const std::string& key) const {
 }
 
 uint32_t ClusterModel::GetGroupOfHash(uint64_t hash) const {
-  return std::ranges::lower_bound(groups, hash >> 32, {}, [](const Group& group) { return group.range.last; }) -
-         groups.begin();
+  return leaves_.lower_bound(hash >> 32)->second;
+}
+
+std::vector<GroupId> ClusterModel::ListLeaves(HashRange range) const {
+  std::vector<GroupId> leaves;
+  for (const auto& [last_hash, group] : leaves_) {
+    if (groups[group].range.Overlaps(range)) leaves.push_back(group);
+  }
+  return leaves;
+}
+
+GroupId ClusterModel::DrawLeaf() const { return ListLeaves()[environment_.random.DrawIndex(leaves_.size())]; }
+
+void ClusterModel::SplitGroup(GroupId group) {
+  Group& parent = groups[group];
+  const auto [first, last] = parent.range;
+  const uint32_t quarter = (last - first) / 4;
+  if (quarter == 0 || leaves_.size() >= kMaxLeafCount) return;
+  KASKADE_COVER("s3_group_split");
+  KASKADE_TRACE(environment_, "FAULT group {} splits into {} and {}", group, groups.size(), groups.size() + 1);
+  const auto middle = static_cast<uint32_t>(first + quarter + (environment_.random.DrawBits() % (2 * quarter)));
+  for (const HashRange range : {HashRange{first, middle}, HashRange{middle + 1, last}}) {
+    leaves_[range.last] = groups.size();
+    Group& child = groups.emplace_back(parent);
+    child.range = range;
+    std::erase_if(child.objects, [&](const auto& item) {
+      const bool is_shared = IsGroupLocalKey(item.first) && !KASKADE_PLANTED_BUG("s3_split_routes_fences");
+      return !is_shared && !range.ContainsHash(GetKeyHash(item.first));
+    });
+  }
+  parent.objects.clear();
+  parent.is_retired = true;
 }
 
 std::map<std::string, Object> ClusterModel::LoseGroup(size_t group) {
@@ -118,6 +150,8 @@ void ClusterModel::StartWrite(uint32_t caller, Write write, Callback<Result<Vers
   environment_.Schedule(
       delay, [this, caller, start_time = environment_.GetTime(), write = std::move(write), done = std::move(done)] {
         --pending_write_count_;
+        const double split_probability = environment_.scenario.split_probability * (IsGroupLocalKey(write.key) ? 5 : 1);
+        if (split_probability != 0 && environment_.DrawFault(split_probability)) SplitGroup(Locate(write.key).group);
         const Result<Version> result = ApplyWrite(caller, write);
         if (result.ok()) observer->HandleWrite(caller, write, start_time);
         if (result.code() == StatusCode::kNoSpace) observer->HandleFault(caller);
@@ -171,6 +205,7 @@ void ClusterModel::StartFeedRead(FeedQuery query, uint32_t limit, const FeedFilt
                                  const Callback<Result<FeedPage>>& done) {
   environment_.Schedule(environment_.DrawMessageDelay(), [=, this] {
     const Group& group = groups.at(query.group);
+    if (group.is_retired) return SendReply<FeedPage>(done, Status(StatusCode::kNotFound, "the group is split"));
     if (DrawFailure(group)) return SendReply<FeedPage>(done, Status(StatusCode::kUnavailable, "injected"));
     const FeedPage page{.range = group.range,
                         .lineage = group.lineage,
@@ -182,16 +217,18 @@ void ClusterModel::StartFeedRead(FeedQuery query, uint32_t limit, const FeedFilt
 
 void ClusterModel::StartListing(uint32_t caller, ListOptions options, Callback<Result<ListPage>> done) {
   KASKADE_CHECK(options.limit > 0 && options.limit <= 10'000 && options.start_after.size() <= kMaxKeySize);
-  const std::span<const Group> listed_groups =
-      options.hash ? std::span(groups).subspan(GetGroupOfHash(*options.hash), 1) : std::span(groups);
+  const std::vector<GroupId> listed_groups = options.hash ? std::vector{GetGroupOfHash(*options.hash)} : ListLeaves();
   const auto listing = std::make_shared<Listing>(Listing{std::move(options), std::move(done), listed_groups.size()});
-  for (const Group& group : listed_groups) {
-    environment_.Schedule(environment_.DrawMessageDelay(), [this, caller, listing, &group] {
+  for (const GroupId id : listed_groups) {
+    environment_.Schedule(environment_.DrawMessageDelay(), [this, caller, listing, &group = groups[id]] {
       const ListOptions& options = listing->options;
       std::vector<ObjectInfo>& objects = listing->page.objects;
-      for (auto item = group.objects.lower_bound(options.prefix);
-           item != group.objects.end() && item->first.starts_with(options.prefix); ++item) {
-        if (gateway::IsListed(item->first, options)) objects.push_back(item->second.info);
+      for (const GroupId leaf : ListLeaves(group.range)) {
+        const gateway::NativeObjects& stored = groups[leaf].objects;
+        for (auto item = stored.lower_bound(options.prefix);
+             item != stored.end() && item->first.starts_with(options.prefix); ++item) {
+          if (gateway::IsListed(item->first, options)) objects.push_back(item->second.info);
+        }
       }
       listing->has_failed = listing->has_failed || environment_.GetTime() < group.outage_end;
       if (--listing->missing_count > 0) return;

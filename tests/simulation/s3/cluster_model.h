@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -23,6 +24,7 @@ class ClusterModel {
     uint64_t last_index = 0;
     Duration clock_error{};
     TimePoint outage_end;
+    bool is_retired = false;  // It is then empty.
   };
 
   using Write = gateway::NativeWrite;
@@ -46,6 +48,12 @@ class ClusterModel {
 
   KeyLocation Locate(const std::string& key) const;
 
+  // Returns the groups that are not retired and overlap `range`, in hash order.
+  std::vector<GroupId> ListLeaves(HashRange range = {}) const;
+  GroupId DrawLeaf() const;
+
+  // Retires `group`, and adds two children that divide its range at a random hash, unless there are many groups.
+  void SplitGroup(GroupId group);
   // Empties `group`, as an operator's declare-lost does, and returns what it held.
   std::map<std::string, Object> LoseGroup(size_t group);
   // Returns the size of each native value that holds bytes of an object or a part, by key.
@@ -54,7 +62,7 @@ class ClusterModel {
   // Returns true if no write is on its way.
   bool IsSettled() const { return pending_write_count_ == 0; }
 
-  std::vector<Group> groups;
+  std::deque<Group> groups;  // By ID.
   Observer* observer = nullptr;  // Must be set.
   // Runs after a lifecycle rule has deleted the object at `key`, which was written at `write_time`.
   std::function<void(const std::string& key, TimePoint write_time)> handle_expiry;
@@ -72,6 +80,7 @@ class ClusterModel {
   void SendReply(Callback<Result<T>> done, Result<T> result);
 
   Environment& environment_;
+  std::map<uint32_t, GroupId> leaves_;  // By the last hash of their range.
   std::map<std::string, TimePoint> write_times_;  // Of the objects, by key.
   uint64_t last_term_ = 1;
   size_t pending_write_count_ = 0;

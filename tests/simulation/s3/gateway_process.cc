@@ -276,7 +276,7 @@ void GatewayProcess::Locate(std::string key, Callback<Result<KeyLocation>> done)
 
 void GatewayProcess::ListFeedGroups(HashRange range, Callback<Result<std::vector<FeedGroup>>> done) {
   std::vector<FeedGroup> groups;
-  for (GroupId group = 0; group < cluster_.groups.size(); ++group) {
+  for (const GroupId group : cluster_.ListLeaves(range)) {
     const HashRange group_range = cluster_.groups[group].range;
     if (range.Contains({group_range.first, group_range.first})) groups.push_back({group, group_range});
   }

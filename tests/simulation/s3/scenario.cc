@@ -43,7 +43,9 @@ void DrawFaults(KeyedRandom random, Scenario& scenario) {
   scenario.crash_probability = random.DrawOneOf({0.0, 0.0, 0.01, 0.05});
   scenario.max_clock_error = random.DrawOneOf<Duration>({0s, 10s, 2h, 240h});
   for (size_t index = 0; index < static_cast<size_t>(FaultKind::kCount); ++index) {
-    if (random.DrawFlag(0.3)) scenario.faults.push_back(static_cast<FaultKind>(index));
+    const auto kind = static_cast<FaultKind>(index);
+    if (kind == FaultKind::kSplitGroup ? random.Fork("splits").DrawFlag(0.4) : random.DrawFlag(0.3))
+      scenario.faults.push_back(kind);
   }
   scenario.fault_gap = scenario.network_delay * random.DrawOneOf({20, 100});
   scenario.loses_group = random.DrawFlag(0.2);
@@ -143,6 +145,8 @@ Scenario DrawScenario(uint32_t seed) {
       fork.DrawFlag(0.3) && !scenario.LosesData() && scenario.released_request_count == 0) {
     DrawVersioning(fork, scenario);
   }
+  if (scenario.released_request_count == 0)
+    scenario.split_probability = random.Fork("splits").DrawOneOf({0.0, 0.0, 0.01, 0.04});
   if (KeyedRandom fork = random.Fork("lifecycle"); fork.DrawFlag(0.3) && !scenario.LosesData()) {
     scenario.day_length = fork.DrawOneOf<Duration>({300ms, 1s, 4s});
     scenario.request_gap = std::max(scenario.request_gap, scenario.day_length / fork.DrawOneOf({1, 4, 16}));

@@ -191,7 +191,7 @@ class Simulation {
     while (client_.history.operations.size() < operation_count && IsWorkloadRunning()) {
       co_await environment_.Sleep(environment_.random.AddJitter(scenario_.network_delay * 10));
     }
-    const size_t group = environment_.random.DrawIndex(cluster_.groups.size());
+    const size_t group = cluster_.DrawLeaf();
     const std::map<std::string, Object>& objects = cluster_.groups[group].objects;
     const bool deletes_buckets = std::ranges::count(scenario_.actions, Action::kDeleteBucket) != 0;
     if (!IsWorkloadRunning() || HasAllRecordsOfABucket(objects) || HasRecordOfADeletion(objects) ||
@@ -247,7 +247,7 @@ class Simulation {
 
   // Returns true if the fault lasts for `duration`.
   bool InjectFault(FaultKind kind, Duration duration) {
-    const size_t group = environment_.random.DrawIndex(cluster_.groups.size());
+    const size_t group = cluster_.DrawLeaf();
     const bool is_released = !client_.HasUpgradeEnded() && environment_.random.DrawFlag(0.5);
     switch (kind) {
       case FaultKind::kCrash:
@@ -263,6 +263,10 @@ class Simulation {
         cluster_.groups[group].clock_error = environment_.DrawClockError();
         KASKADE_TRACE(environment_, "FAULT group {} has a clock error of {} s", group,
                       ToSeconds(cluster_.groups[group].clock_error));
+        return false;
+      case FaultKind::kSplitGroup:
+        // No cluster splits while programs of release 0.2.0 may run.
+        if (client_.HasUpgradeEnded()) cluster_.SplitGroup(group);
         return false;
       case FaultKind::kGroupOutage:
         KASKADE_TRACE(environment_, "FAULT group {} is unavailable for {} s", group, ToSeconds(duration / 4));
@@ -386,7 +390,7 @@ class Simulation {
   // The loss of a group may cost only the objects whose record or bytes it held. Returns false if it
   // held every record of a bucket. Requires: no garbage.
   Task<bool> LoseGroup() {
-    const std::map<std::string, Object> lost = EmptyGroup(environment_.random.DrawIndex(cluster_.groups.size()));
+    const std::map<std::string, Object> lost = EmptyGroup(cluster_.DrawLeaf());
     const std::map<std::string, size_t> surviving_keys = cluster_.ListDataKeys();
     for (const auto& [key, object] : lost) client_.history.lost_keys.insert(key);
     const bool loses_bucket = HasAllRecordsOfABucket(lost);
