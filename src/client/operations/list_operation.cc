@@ -112,6 +112,7 @@ void ListOperation::HandleSplit() {
   for (Range& range : truncated_ranges_) ReplaceFormerGroups(context_.map, range.groups);
   for (auto& [id, stream] : streams_) {
     if (!ReplaceFormerGroups(context_.map, stream.groups)) continue;
+    if (KASKADE_PLANTED_BUG("listing_skips_retired_group")) stream.groups.resize(1);
     KASKADE_COVER("client_listing_follows_split");
     // A reply to the request in flight could be taken for one about other groups.
     if (stream.tag != 0) ScheduleRetry(stream);

@@ -24,6 +24,8 @@ ReadOperation::ReadOperation(ClientContext& context, TimePoint deadline, std::st
 void ReadOperation::Advance() {
   if (row_version_ == 0) {
     group_ = context_.map.GetGroupOfKey(key_);
+    if (KASKADE_PLANTED_BUG("old_client_gets_split_map"))
+      group_ = context_.map.groups.GetIds()[((GetKeyHash(key_) >> 32) * context_.map.groups.GetCount()) >> 32];
     start_time_ = context_.clock.now;
     if (may_omit_blob_) range_.length = context_.LimitReadLength(range_.length);
     UpdateVoters();

@@ -1,9 +1,24 @@
 #include "monitor/epochs/epoch_builder.h"
 
 #include "base/check.h"
+#include "base/instrumentation.h"
 #include "map/ballot.h"
 
 namespace kaskade {
+namespace {
+
+// The violations of rule Y1 that the simulator must catch.
+void PlantSplitBugs(const ClusterMap& map, const GroupRow& parent, GroupRow& child) {
+  if (KASKADE_PLANTED_BUG("child_reuses_term")) child.term = parent.term;
+  const auto replace_voter = [&](Member member) {
+    if (!Contains(child.voters, member)) child.voters[child.voters[0] == child.primary ? 1 : 0] = member;
+  };
+  if (KASKADE_PLANTED_BUG("child_has_earlier_voters")) std::ranges::for_each(parent.past_members, replace_voter);
+  if (KASKADE_PLANTED_BUG("child_has_target_voters"))
+    std::ranges::for_each(parent.targets, replace_voter, [&](NodeId node) { return map.GetMember(node); });
+}
+
+}  // namespace
 
 EpochBuilder::EpochBuilder(const MonitorState& base, Epoch epoch)
     : base_(base),
@@ -59,7 +74,8 @@ EpochRecord EpochBuilder::MakeRecord() const {
     KASKADE_CHECK(row.voters.size() >= 2 && Contains(row.voters, row.primary));
     KASKADE_CHECK(row.targets.size() == kReplicaCount);
     if (IsSplit(group)) {
-      const auto children = MakeChildRows(base_.map.groups.GetTree(), group, row, GetEpoch());
+      auto children = MakeChildRows(base_.map.groups.GetTree(), group, row, GetEpoch());
+      for (RowChange& child : children) PlantSplitBugs(next_, row, child.row);
       record.delta.rows.insert(record.delta.rows.end(), children.begin(), children.end());
     } else {
       record.delta.rows.push_back({group, row});

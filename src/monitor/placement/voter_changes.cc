@@ -60,6 +60,10 @@ void KeepFormerLearners(EpochBuilder& builder) {
 }
 
 void RowChangeQueue::AddRequest(NodeId sender, const RowChangeRequest& request) {
+  if (KASKADE_PLANTED_BUG("swap_applies_to_child") && map_.groups.IsRetired(request.group)) {
+    for (const GroupId leaf : map_.groups.ListLeaves(request.group))
+      (requests_[leaf] = request).row_version = map_.groups[leaf].version;
+  }
   if (!map_.groups.Contains(request.group)) return;
   const GroupRow& row = map_.groups[request.group];
   if (request.row_version == row.version && row.primary.node == sender) {

@@ -58,9 +58,7 @@ KeyLocation ClusterModel::Locate(const std::string& key) const {
   return {group, groups[group].lineage, (uint64_t{groups[group].range.last} << 32) | UINT32_MAX, true};
 }
 
-uint32_t ClusterModel::GetGroupOfHash(uint64_t hash) const {
-  return leaves_.lower_bound(hash >> 32)->second;
-}
+uint32_t ClusterModel::GetGroupOfHash(uint64_t hash) const { return leaves_.lower_bound(hash >> 32)->second; }
 
 std::vector<GroupId> ClusterModel::ListLeaves(HashRange range) const {
   std::vector<GroupId> leaves;

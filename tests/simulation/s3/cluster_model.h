@@ -62,7 +62,7 @@ class ClusterModel {
   // Returns true if no write is on its way.
   bool IsSettled() const { return pending_write_count_ == 0; }
 
-  std::deque<Group> groups;  // By ID.
+  std::deque<Group> groups;      // By ID.
   Observer* observer = nullptr;  // Must be set.
   // Runs after a lifecycle rule has deleted the object at `key`, which was written at `write_time`.
   std::function<void(const std::string& key, TimePoint write_time)> handle_expiry;
@@ -80,7 +80,7 @@ class ClusterModel {
   void SendReply(Callback<Result<T>> done, Result<T> result);
 
   Environment& environment_;
-  std::map<uint32_t, GroupId> leaves_;  // By the last hash of their range.
+  std::map<uint32_t, GroupId> leaves_;            // By the last hash of their range.
   std::map<std::string, TimePoint> write_times_;  // Of the objects, by key.
   uint64_t last_term_ = 1;
   size_t pending_write_count_ = 0;

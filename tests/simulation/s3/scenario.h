@@ -53,7 +53,7 @@ struct Scenario {
   double long_delay_probability = 0;
   double failure_probability = 0;  // For each native request.
   double crash_probability = 0;    // Before and after each native write.
-  double split_probability = 0;  // Of its group, just before each native write.
+  double split_probability = 0;    // Of its group, just before each native write.
   double cancel_probability = 0;   // For each S3 request, as after a disconnect or its timeout.
   Duration max_clock_error{};
   std::vector<FaultKind> faults;
