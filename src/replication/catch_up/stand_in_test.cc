@@ -72,6 +72,22 @@ TEST_F(LogOnlyTest, VotesAtOnceAndCopiesTheRecordsAtItsRate) {
   EXPECT_FALSE(IsLogOnly());
 }
 
+TEST_F(LogOnlyTest, CountsAsWholeInAnIdleGroupAfterALateReplyOfItsBackfill) {
+  std::optional<AppendReply> late_reply;
+  cluster_.SetFilter([&](NodeId sender, NodeId, const Message& message) {
+    const auto* reply = std::get_if<AppendReply>(&message);
+    if (sender == 3 && reply != nullptr && !late_reply) late_reply = *reply;
+    return false;
+  });
+  cluster_.RunFor(12s);
+  Put(cluster_, "key", "value");
+  cluster_.RunFor(5s);
+  ASSERT_GE(late_reply.value().missing_count, AppendReply::kLogOnlyFlag);
+  cluster_.SendRequest(0, *late_reply, MakeNodePeer(3));
+  cluster_.RunFor(3s);
+  EXPECT_TRUE(Contains(cluster_.GetHealth().current_voters, 3));
+}
+
 TEST_F(LogOnlyTest, IsNotOutrunByWrites) {
   for (const TimePoint end = cluster_.now() + 12s; cluster_.now() < end && IsLogOnly();)
     Put(cluster_, std::to_string(cluster_.now().time_since_epoch().count()), "value");

@@ -186,7 +186,9 @@ void Replicator::Sweep() {
   LogIndex durable_commit_index = log.durable_commit_index();
   bool needs_purge = !replica_.context.store.HasCredit(SpaceUse::kRetention);
   for (Progress& progress : members_) {
-    if (progress.missing_count != 0 || progress.space != SpaceState::kNormal) progress.send_now = true;
+    // The latest reply may have been an old one.
+    if (progress.missing_count != 0 || progress.log_only_index != 0 || progress.space != SpaceState::kNormal)
+      progress.send_now = true;
     needs_purge |= progress.live && progress.space != SpaceState::kNormal;
     // The second whole copy is then a past member, which must not have to give up its position when it returns.
     if (progress.log_only_index != 0 && Contains(replica_.row().voters, progress.member) &&

@@ -52,7 +52,8 @@ class ScriptedCluster {
     return hosts_.at(node)->service->Inspect(request);
   }
   MemoryStore& GetStore(NodeId node) { return hosts_.at(node)->store; }
-  GroupState GetState() const { return hosts_.at(row().primary.node)->service->CollectHealth().at(0).state; }
+  GroupHealth GetHealth() const { return hosts_.at(row().primary.node)->service->CollectHealth().at(0); }
+  GroupState GetState() const { return GetHealth().state; }
   TargetSet ListAwaitedNodes() const {
     const std::vector<AwaitedNodes> groups = hosts_.at(row().primary.node)->service->ListAwaitedNodes();
     return groups.empty() ? TargetSet() : groups[0].nodes;
