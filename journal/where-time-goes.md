@@ -67,3 +67,8 @@ Listings went from 4 pages a second at 1.25 s to 2,000 at 0.29 s, for 14% more n
 the cluster's machines, and with a rack down, one slow machine delays every page. No group's write took over 2.7 s, yet pages failed after 4.5 s; I have not found out why their groups stayed unconfirmed. False takeovers are unchanged: 18,249 and 25,122 in 50 s.
 
 Another 609 pages failed by a defect of `bench`, now fixed: they showed the keys through which its generators meet.
+
+## With pause reports
+
+**Question for many machines.** On one machine, injected CPU bursts no longer cause takeovers once nodes report their pauses. Does that hold for the noise of real hosts, and what does it cost the stall of a real failure?
+Twelve racks answer that, with the commits before and after the change alternating on the same machines.
