@@ -72,6 +72,7 @@ struct FaultParameters {
   std::optional<double> sync_delay_ms;
   std::optional<double> network_delay_ms;
   std::optional<double> mbit_per_s;
+  std::optional<uint32_t> count;
   std::optional<double> steal_percent;
   std::optional<double> pause_ms;
 };
@@ -87,6 +88,8 @@ Status ApplyParameters(const FaultParameters& parameters, Fault& fault) {
     return converted.status();
   };
   using enum FaultAction;
+  const auto keep_count = [](const char* /*name*/, double count) { return static_cast<uint32_t>(count); };
+  KASKADE_RETURN_IF_ERROR(apply("--count", parameters.count, kAddNodes, keep_count, fault.added_node_count));
   KASKADE_RETURN_IF_ERROR(
       apply("--sync-delay-ms", parameters.sync_delay_ms, kSlowDisk, ConvertDelayToMicroseconds, fault.sync_delay_us));
   KASKADE_RETURN_IF_ERROR(apply("--network-delay-ms", parameters.network_delay_ms, kSlowNetwork,
@@ -133,6 +136,7 @@ void AddFaultCommand(CommandLine& command_line, CLI::App& parent) {
   command.add_option("--steal-percent", parameters.steal_percent,
                      "For steal-cpu: the share of the time in pauses (default 20)");
   command.add_option("--pause-ms", parameters.pause_ms, "For steal-cpu: the mean length of a pause (default 20)");
+  command.add_option("--count", parameters.count, "For add-nodes: the number of new nodes (default 1)");
   command.add_option("--seed", arguments->seed, "For corrupt and power-loss: selects the damage (default: random)");
 }
 

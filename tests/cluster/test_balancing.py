@@ -3,9 +3,11 @@
 import os
 import socket
 
+import pytest
+
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
 from cluster.deployment import Deployment
-from cluster.harness import wait_until
+from cluster.harness import DEFAULT_LOAD, assert_no_errors, wait_until
 
 MEBIBYTE = 2**20
 
@@ -86,3 +88,19 @@ def test_node_with_large_groups_gives_some_away(start_cluster):
         cluster.wait_until_clean()
         assert all(client.get_object(key) == value for key, value in objects.items())
     assert cluster.get_node_status(0)["target_count"] < 32
+
+
+def test_added_nodes_get_their_share_under_load(start_cluster):
+    cluster = start_cluster(nodes=3, groups=120, capacity_bytes=2**30, disk_ratios="1,2,1")
+    faults = [
+        {"at_s": 0.5, "action": "add-nodes", "count": 3},
+        {"at_s": 3, "action": "none", "target": "host:5"},
+    ]
+    load = DEFAULT_LOAD | {"duration_s": 14, "preload_objects": 6000, "sizes": [{"bytes": 1000}]}
+    report = cluster.run_bench({"load": load, "faults": faults}, "-c", cluster.config_path)
+    assert_no_errors(report)
+    assert report["faults"][1]["target_nodes"] == 1
+    assert 0.9 <= report["growth"]["moved_ratio"] <= 1.1 and report["growth"]["steps"][0]["nodes"] == 6
+    assert get_target_counts(cluster) == pytest.approx([40, 40, 40, 80, 80, 80], abs=1)
+    cluster.apply_fault("add-nodes", "all", count=2)
+    wait_until(lambda: len(cluster.get_nodes()) == 8, "the new nodes register")

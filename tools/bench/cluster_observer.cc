@@ -1,6 +1,7 @@
 #include "bench/cluster_observer.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "base/status.h"
 #include "bench/affected_groups.h"
@@ -72,6 +73,7 @@ ClusterRecord ClusterObserver::FinishRecording() {
   pollers_.clear();
   PollCatchUp();
   PollCounters(ListNodes(/*faulted_only=*/false), kFaultedPollTimeout);
+  RecordFinalPlacement();
   const std::lock_guard lock(mutex_);
   prober_ = nullptr;
   std::ranges::stable_sort(record_.faults, {}, &FaultRecord::planned_ns);
@@ -81,6 +83,11 @@ ClusterRecord ClusterObserver::FinishRecording() {
 ClusterMap ClusterObserver::CopyMap() const {
   const std::lock_guard lock(mutex_);
   return map_;
+}
+
+bool ClusterObserver::HasNodes(const std::vector<NodeId>& nodes) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::none_of(nodes, [&](NodeId node) { return map_.GetNode(node).address.empty(); });
 }
 
 std::vector<AffectedGroup> ClusterObserver::ListAffectedGroups(const std::vector<NodeId>& nodes) const {
@@ -136,6 +143,7 @@ void ClusterObserver::RecordChanges(const MapDelta& delta) {
     record_.node_events.push_back({time_ns, node, *kind});
     if (record_.faults_inferred) InferFault(record_.node_events.back());
   }
+  for (const RowChange& change : delta.rows) RecordMove(change, time_ns);
   for (const auto& [group, row] : delta.rows) {
     if (row.term == map_.groups[group].term) continue;
     const bool primary_changed = row.primary != map_.groups[group].primary;
@@ -145,6 +153,36 @@ void ClusterObserver::RecordChanges(const MapDelta& delta) {
     }
     record_.term_events.push_back(
         {time_ns, group, row.term, primary_changed, primary_changed && prober_->ProbeNewPrimary(group)});
+  }
+}
+
+void ClusterObserver::RecordMove(const RowChange& change, uint64_t time_ns) {
+  const std::optional<GroupId> leaf = map_.groups.FindCoveringLeaf(change.group);
+  if (!leaf) return;
+  const TargetSet old_targets = std::as_const(map_).groups[*leaf].targets;
+  const uint32_t count =
+      std::ranges::count_if(change.row.targets, [&](NodeId node) { return !Contains(old_targets, node); });
+  if (count > 0) record_.move_events.push_back({time_ns, map_.groups.GetTree().GetRange(change.group), count});
+}
+
+// The recording threads have ended.
+void ClusterObserver::RecordFinalPlacement() {
+  const auto adds_nodes = [](const FaultRecord& record) { return record.fault.action == FaultAction::kAddNodes; };
+  if (std::ranges::none_of(record_.faults, adds_nodes)) return;
+  const Result<nlohmann::json> status = admin_->CallMonitor({{"command", "status"}}, 10s);
+  if (!status.ok()) return;
+  const std::lock_guard lock(mutex_);
+  record_.final_disks.resize(map_.nodes.size());
+  for (const nlohmann::json& node : status->at("nodes")) {
+    if (node.at("id") >= map_.nodes.size()) continue;
+    const bool has_share = node.at("in") || node.at("joining");
+    record_.final_disks[node.at("id")] = {node.at("rack"), node.at("host"),
+                                          has_share ? node.at("weight").get<uint64_t>() : 0, node.at("capacity_bytes"),
+                                          node.at("used_bytes")};
+  }
+  for (const GroupId group : map_.groups.GetIds()) {
+    const TargetSet targets = std::as_const(map_).groups[group].targets;
+    record_.final_ranges.push_back({map_.groups.GetTree().GetRange(group), {targets.begin(), targets.end()}});
   }
 }
 

@@ -26,6 +26,7 @@ class ClusterObserver {
   ClusterRecord FinishRecording();
 
   ClusterMap CopyMap() const;
+  bool HasNodes(const std::vector<NodeId>& nodes) const;
   std::vector<AffectedGroup> ListAffectedGroups(const std::vector<NodeId>& nodes) const;
   // Returns the latest known leader without a request, so that a fault is not delayed.
   Result<uint32_t> GetLeader() const;
@@ -48,6 +49,8 @@ class ClusterObserver {
 
   void HandleDelta(const MapDelta& delta);
   void RecordChanges(const MapDelta& delta);
+  void RecordMove(const RowChange& change, uint64_t time_ns);
+  void RecordFinalPlacement();
   void InferFault(const NodeEvent& event);
   void PollHealth();
   // Returns the requested nodes, and the next few of those without a fault.

@@ -16,7 +16,7 @@ namespace kaskade {
 // faults on the same processes, and for the signals of those with the same time.
 class FaultDriver {
  public:
-  // If `layout` is null, someone else injects the faults, and this only probes and records them. All arguments must
+  // If `layout` is null, someone else injects the faults, and this only probes and records them. The references must
   // outlive this object.
   FaultDriver(const Workload& workload, const ClusterLayout* layout, ClusterObserver& observer, Prober& prober);
 
@@ -39,24 +39,27 @@ class FaultDriver {
 
  private:
   void RunSchedule(uint64_t load_start_ns, const std::stop_token& stop);
-  std::vector<NodeId> ResolveNodes(const FaultTarget& target) const;
+  // Call it for the faults in their order, since it counts the nodes that they add.
+  std::vector<NodeId> ResolveNodes(const Fault& fault);
   void Launch(FaultRecord record);
-  Status Execute(FaultRecord record, const std::vector<Component>& components, std::promise<void>& injected);
-  void CheckProcesses(const std::vector<Component>& components);
+  Status Execute(const ClusterLayout& layout, FaultRecord record, const std::vector<Component>& components,
+                 std::promise<void>& injected);
+  void CheckProcesses(const ClusterLayout& layout, const std::vector<Component>& components);
   void RecordStatus(const Fault& fault, const Status& status);
   bool HasMonitorQuorum() const;
 
   const Workload& workload_;
-  const ClusterLayout* layout_;
   ClusterObserver& observer_;
   Prober& prober_;
-  std::vector<std::vector<NodeId>> racks_;  // In the order of their lowest node.
 
   mutable std::mutex mutex_;  // For the next two.
   FaultState state_;
   Status status_;
 
   // These belong to the scheduling thread.
+  std::optional<ClusterLayout> layout_;     // It grows with each addition of nodes. Faults run on copies.
+  std::vector<std::vector<NodeId>> racks_;  // In the order of their lowest node.
+  NodeId next_added_node_ = 0;
   std::map<Component, std::shared_future<void>> last_completions_;
   std::pair<uint64_t, std::shared_future<void>> last_injection_;  // With its planned time.
   std::vector<std::shared_future<void>> completions_;

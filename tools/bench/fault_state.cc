@@ -50,6 +50,7 @@ void FaultState::Apply(const Fault& fault, Component component) {
       break;
     case kAccusePeers:
     case kStealCpu:  // It is noise, so a takeover that it causes is false.
+    case kAddNodes:
     case kAgeStore:
     case kWipe:
     case kSnapshot:

@@ -80,6 +80,17 @@ std::optional<uint64_t> JsonReader::ReadInteger(const std::string& name, uint64_
   return value->get<uint64_t>();
 }
 
+std::vector<uint64_t> JsonReader::ReadIntegerArray(const std::string& name, uint64_t minimum, uint64_t maximum) {
+  const nlohmann::json* field = FindField(name);
+  if (field == nullptr) return {};
+  const auto is_valid = [&](const nlohmann::json& value) {
+    return value.is_number_unsigned() && value.get<uint64_t>() >= minimum && value.get<uint64_t>() <= maximum;
+  };
+  if (!field->is_array() || !std::all_of(field->begin(), field->end(), is_valid))
+    Fail(fmt::format("{} must be an array of integers from {} to {}", name, minimum, maximum));
+  return field->get<std::vector<uint64_t>>();
+}
+
 std::optional<std::string> JsonReader::ReadString(const std::string& name) {
   const json* value = FindField(name);
   if (value == nullptr) return std::nullopt;

@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "kaskade/status.h"
 
@@ -25,6 +26,8 @@ class JsonReader {
   std::optional<double> ReadNumber(const std::string& name, double minimum, double maximum);
   std::optional<uint64_t> ReadInteger(const std::string& name, uint64_t minimum, uint64_t maximum);
   std::optional<std::string> ReadString(const std::string& name);
+  // Returns no elements if the field is absent.
+  std::vector<uint64_t> ReadIntegerArray(const std::string& name, uint64_t minimum, uint64_t maximum);
   // Each returns whether the field is present.
   bool ReadObject(const std::string& name, const Visitor& visit);
   bool ReadObjectArray(const std::string& name, const Visitor& visit);

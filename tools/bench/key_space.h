@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/checksum.h"
 #include "map/cluster_map.h"
 
 namespace kaskade {
@@ -39,6 +40,7 @@ class KeySpace {
   std::string GetName(uint32_t key) const;
   // The inverse of GetName.
   std::optional<uint32_t> ParseName(std::string_view name) const;
+  uint64_t GetHash(uint32_t key) const { return HashKey(native_prefix_ + GetName(key)); }
   GroupId GetGroup(const ClusterMap& map, uint32_t key) const;
 
   // Returns the probe keys of each group of `map`.

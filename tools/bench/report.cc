@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "bench/fault_report.h"
+#include "bench/growth_report.h"
 #include "bench/histogram.h"
 #include "bench/key_space.h"
 #include "bench/payload.h"
@@ -225,6 +226,7 @@ Json BuildReport(const Workload& workload, const RunRecord& record, const CheckR
       {"failed_listings", failed_listing_count},
       {"list_ms", listings.reads.FormatSummary()},
       {"faults", BuildFaultReports(workload, record)},
+      {"growth", BuildGrowthReport(workload.load, record)},
       {"failures_by_cause", failure_counts},
       {"restarted_transfers", record.restarted_transfer_count},
       {"errors", ListErrors(record, check)},

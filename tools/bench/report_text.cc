@@ -78,6 +78,15 @@ std::vector<std::string> FormatSummaryLines(const Json& report) {
     lines.push_back(FormatFields(phase, "Phase at {} s: {} of {} ops/s completed; normal again {} s after its end",
                                  "at_s", "completed_ops_per_s", "ops_per_s", "time_to_normal_s"));
   }
+  if (const Json growth = report.value("growth", Json()); !growth.is_null()) {
+    for (const Json& step : growth.at("steps")) {
+      lines.push_back(FormatFields(
+          step, "Growth to {} nodes at {} s: {} of the minimum moved in {} s; p99 in ms: reads {}, writes {}", "nodes",
+          "at_s", "moved_ratio", "moving_s", "read_p99_ms", "write_p99_ms"));
+    }
+    lines.push_back(FormatFields(growth, "Growth: {} of the minimum moved; {} groups; fills within {}% of the mean",
+                                 "moved_ratio", "groups", "max_fill_deviation_percent"));
+  }
   if (report.at("void").get<bool>()) lines.emplace_back("VOID: the generator lagged by over 10 ms at p99");
   for (const Json& error : report.at("errors")) {
     std::istringstream stream(error.get<std::string>());

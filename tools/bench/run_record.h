@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "base/types.h"
 #include "history/operation.h"
+#include "map/group_tree.h"
 #include "testbed/cold_start.h"
 #include "testbed/fault.h"
 
@@ -97,6 +98,27 @@ struct TermEvent {
   bool probed = false;  // Probes ran from the commit on, so its first write shows when the group served.
 };
 
+// New targets of a group that differ in `replica_count` nodes, at the time of their commit.
+struct MoveEvent {
+  uint64_t time_ns = 0;
+  HashRange range;
+  uint32_t replica_count = 0;
+};
+
+struct PlacedRange {
+  HashRange range;
+  std::vector<NodeId> targets;
+};
+
+// A node as the monitors describe it.
+struct DiskRecord {
+  std::string rack;  // Empty if the ID is unused.
+  std::string host;
+  uint64_t weight = 0;  // 0 if it is out.
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+};
+
 struct HealthSample {
   uint64_t time_ns = 0;
   bool clean = false;
@@ -147,9 +169,13 @@ struct ClusterRecord {
   std::vector<uint64_t> epoch_times_ns;
   std::vector<NodeEvent> node_events;
   std::vector<TermEvent> term_events;
+  std::vector<MoveEvent> move_events;
   std::vector<HealthSample> health;
   std::vector<CounterEvent> counter_events;
   std::vector<std::string> unexpected_exits;  // One description for each process that ended without a fault.
+  // At the end of a run that has added nodes.
+  std::vector<PlacedRange> final_ranges;
+  std::vector<DiskRecord> final_disks;
 };
 
 struct RunRecord {

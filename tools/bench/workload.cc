@@ -40,6 +40,9 @@ void ReadCluster(JsonReader& reader, ClusterOptions& cluster) {
   cluster.sync_delay_us = ReadDelay(reader, "sync_delay_ms");
   cluster.network_delay_us = ReadDelay(reader, "network_delay_ms");
   cluster.capacity_bytes = reader.ReadInteger("capacity_bytes", 1, UINT64_MAX);
+  for (const uint64_t ratio : reader.ReadIntegerArray("disk_ratios", 1, UINT32_MAX))
+    cluster.disk_ratios.push_back(ratio);
+  cluster.nodes_per_host = reader.ReadInteger("nodes_per_host", 1, kMaxLocalNodeCount);
   cluster.eviction_delay_ms = reader.ReadInteger("eviction_delay_ms", 1, 60'000).value_or(0);
 }
 
@@ -102,12 +105,17 @@ void ReadLoad(JsonReader& reader, Load& load) {
 }
 
 void ReadFault(JsonReader& reader, Workload& workload) {
-  reader.Require({"at_s", "action", "target"});
+  reader.Require({"at_s", "action"});
+  const std::string action = reader.ReadString("action").value_or("");
+  const bool adds_nodes = action == GetActionName(FaultAction::kAddNodes);
+  reader.Require({adds_nodes ? "count" : "target"});
   const double at_s = reader.ReadNumber("at_s", 0, kMaxSeconds).value_or(0);
-  Result<Fault> fault = ParseFault(reader.ReadString("action").value_or(""), reader.ReadString("target").value_or(""),
-                                   reader.ReadString("direction").value_or(""));
+  Result<Fault> fault =
+      ParseFault(action, reader.ReadString("target").value_or("all"), reader.ReadString("direction").value_or(""));
   if (!fault.ok()) reader.Fail(fault.status().message());
-  if (fault->action == FaultAction::kSlowDisk) {
+  if (adds_nodes) {
+    fault->added_node_count = reader.ReadInteger("count", 1, kMaxLocalNodeCount).value_or(1);
+  } else if (fault->action == FaultAction::kSlowDisk) {
     fault->sync_delay_us = ReadDelay(reader, "sync_delay_ms").value_or(fault->sync_delay_us);
   } else if (fault->action == FaultAction::kSlowNetwork) {
     fault->network_delay_us = ReadDelay(reader, "network_delay_ms").value_or(fault->network_delay_us);
@@ -157,6 +165,12 @@ double Load::GetPeakRate() const {
   double rate = ops_per_s;
   for (const LoadPhase& phase : phases) rate = std::max(rate, phase.ops_per_s);
   return rate;
+}
+
+uint64_t Workload::CountAddedNodes() const {
+  uint64_t count = 0;
+  for (const ScheduledFault& scheduled : faults) count += GetAddedNodeCount(scheduled.fault);
+  return count;
 }
 
 Result<Workload> ParseWorkload(std::string_view text) {

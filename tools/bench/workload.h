@@ -62,6 +62,8 @@ struct ScheduledFault {
 };
 
 struct Workload {
+  uint64_t CountAddedNodes() const;
+
   std::string name;
   ClusterOptions cluster;
   std::optional<DeviceOptions> cold_start;  // Between the preload and the load.

@@ -53,6 +53,8 @@ class WorkloadRun {
   void StopOwnCluster();
 
  private:
+  // Returns the layout with the nodes that the workload will add, or an empty one if the cluster is not local.
+  ClusterLayout GetFinalLayout() const;
   Status OpenCluster();
   Status OpenBucket(RunRecord& record);
   Status RunStages(RunRecord& record, LoadGenerator& generator);
@@ -89,6 +91,13 @@ void WorkloadRun::StopOwnCluster() {
   if (const Status status = StopCluster(*layout, /*graceful=*/false); !status.ok()) PrintProgress(status.message());
 }
 
+ClusterLayout WorkloadRun::GetFinalLayout() const {
+  if (!layout_) return {};
+  ClusterLayout layout = *layout_;
+  layout.node_count = std::min<uint64_t>(layout.node_count + workload_.CountAddedNodes(), kMaxLocalNodeCount);
+  return layout;
+}
+
 Status WorkloadRun::OpenCluster() {
   if (!options_.config_path.empty()) {
     config_path_ = options_.config_path;
@@ -107,14 +116,16 @@ Status WorkloadRun::OpenCluster() {
   cluster.stand_in_voters = options_.stand_in_voters.value_or(cluster.stand_in_voters);
   cluster.disposable = true;
   cluster.with_gateway = options_.interface == Interface::kS3;
-  for (const ScheduledFault& scheduled : workload_.faults) {
+  for (uint32_t node_count = cluster.node_count.value_or(kMaxLocalNodeCount);
+       const ScheduledFault& scheduled : workload_.faults) {
+    node_count += GetAddedNodeCount(scheduled.fault);
     cluster.with_gateway |= scheduled.fault.target.kind == FaultTarget::Kind::kGateway;
     if (const FaultTarget target = scheduled.fault.target; target.kind == FaultTarget::Kind::kIndex) {
       const uint32_t pair_count = (std::min(target.index, kMaxLocalIndexServerCount) / 2) + 1;
       cluster.min_index_server_count = std::max(cluster.min_index_server_count, 2 * pair_count);
     }
-    KASKADE_RETURN_IF_ERROR(ValidateTarget(scheduled.fault.target, cluster.node_count.value_or(kMaxLocalNodeCount),
-                                           cluster.rack_count.value_or(kMaxLocalNodeCount)));
+    KASKADE_RETURN_IF_ERROR(
+        ValidateTarget(scheduled.fault.target, node_count, cluster.rack_count.value_or(kMaxLocalNodeCount)));
   }
   owns_cluster_ = true;
   const uint64_t start_ns = ReadClockNs();
@@ -185,7 +196,8 @@ void WorkloadRun::RunLoad(RunRecord& record, LoadGenerator& generator, uint64_t 
     faults_->Start(start_ns);
   }
   std::this_thread::sleep_until(ToTimePoint(start_ns));
-  ResourceMeter meter(layout_ && observer_ ? &*layout_ : nullptr);
+  const ClusterLayout final_layout = GetFinalLayout();
+  ResourceMeter meter(layout_ && observer_ ? &final_layout : nullptr);
   load_running_ = true;
   const uint64_t start_unix_us = ReadSystemClock().unix_us - (ReadClockNs() - start_ns) / 1000;
   PrintProgress(fmt::format("load started at Unix time {:.3f}", static_cast<double>(start_unix_us) / 1e6));

@@ -14,7 +14,7 @@ namespace {
 constexpr auto kActionNames = std::to_array<std::string_view>(
     {"kill",         "stop",       "restart",  "pause",      "resume",    "power-loss", "isolate",      "heal",
      "wipe",         "snapshot",   "rollback", "slow-disk",  "corrupt",   "fill-disk",  "ignore-peers", "accuse-peers",
-     "slow-network", "limit-link", "none",     "block-disk", "age-store", "steal-cpu"});
+     "slow-network", "limit-link", "none",     "block-disk", "age-store", "steal-cpu",  "add-nodes"});
 constexpr auto kTargetNames = std::to_array<std::string_view>(
     {"node:", "rack:", "monitor:", "monitor:leader", "all", "gateway", "index:", "host:"});
 
@@ -57,6 +57,9 @@ Result<Fault> ParseFault(std::string_view action, std::string_view target, std::
   }
   if (!direction.empty() && fault.action != FaultAction::kIsolate && fault.action != FaultAction::kHeal) {
     return MakeError(StatusCode::kInvalidArgument, "action {} takes no direction", action);
+  }
+  if (fault.action == FaultAction::kAddNodes && fault.target.kind != FaultTarget::Kind::kAll) {
+    return MakeError(StatusCode::kInvalidArgument, "action {} has the target all, not {}", action, target);
   }
   const bool is_gateway = fault.target.kind == FaultTarget::Kind::kGateway;
   if (is_gateway && (fault.action == FaultAction::kSlowDisk || fault.action == FaultAction::kSlowNetwork ||

@@ -31,6 +31,7 @@ enum class FaultAction : uint8_t {
   kBlockDisk,
   kAgeStore,
   kStealCpu,
+  kAddNodes,
 };
 
 struct FaultTarget {
@@ -54,7 +55,12 @@ struct Fault {
   uint32_t link_kbit_per_s = 10'000;    // For kLimitLink; 0 ends the limit.
   uint32_t steal_permille = 200;        // For kStealCpu; 0 ends it.
   uint32_t mean_pause_us = 20'000;      // For kStealCpu.
+  uint32_t added_node_count = 1;        // For kAddNodes.
 };
+
+inline uint32_t GetAddedNodeCount(const Fault& fault) {
+  return fault.action == FaultAction::kAddNodes ? fault.added_node_count : 0;
+}
 
 // `direction` is empty, or for "isolate" and "heal" either "in" or "out". An error names the valid values.
 Result<Fault> ParseFault(std::string_view action, std::string_view target, std::string_view direction);

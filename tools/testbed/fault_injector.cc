@@ -159,6 +159,7 @@ Status ApplyAction(const ClusterLayout& layout, const Fault& fault, std::span<co
       SendSignal(layout, components, SIGTERM);
       return {};
     case kRestart:
+    case kAddNodes:
       return StartComponents(layout, components, started);
     case kPause:
       SendSignal(layout, components, SIGSTOP);
@@ -232,6 +233,8 @@ Result<std::vector<Component>> ResolveTarget(const ClusterLayout& layout, const 
   }
   std::vector<Component> components = layout.ListComponents();
   std::erase_if(components, [&](Component component) {
+    if (fault.action == FaultAction::kAddNodes)
+      return component.kind != kNode || component.index + fault.added_node_count < layout.node_count;
     if (component.kind != kNode) return target.kind != Kind::kAll || IsNodeAction(fault.action);
     return (target.kind == Kind::kRack && layout.GetRack(component) != target.index) ||
            (target.kind == Kind::kHost && layout.GetHost(component) != target.index);

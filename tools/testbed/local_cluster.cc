@@ -294,13 +294,24 @@ Status StopCluster(const ClusterLayout& layout, bool graceful) {
   });
 }
 
-Status ApplyFault(const ClusterLayout& layout, const Fault& fault) {
+Result<ClusterLayout> AddNodesToLayout(ClusterLayout layout, uint32_t count) {
+  KASKADE_RETURN_IF_ERROR(CheckRange("count", count, 1, kMaxLocalNodeCount - layout.node_count));
+  layout.node_count += count;
+  KASKADE_RETURN_IF_ERROR(CatchFileErrors([&] { return CheckComponentDirectories(layout, layout.ListComponents()); }));
+  KASKADE_RETURN_IF_ERROR(layout.Save());
+  return layout;
+}
+
+Status ApplyFault(const ClusterLayout& old_layout, const Fault& fault) {
   RaiseDescriptorLimit();
-  const auto components = ResolveTarget(layout, fault, [&] { return QueryLeader(layout); });
+  const Result<ClusterLayout> layout =
+      fault.action == FaultAction::kAddNodes ? AddNodesToLayout(old_layout, fault.added_node_count) : old_layout;
+  if (!layout.ok()) return layout.status();
+  const auto components = ResolveTarget(*layout, fault, [&] { return QueryLeader(*layout); });
   if (!components.ok()) return components.status();
-  const auto started = InjectFault(layout, fault, *components, [] {});
+  const auto started = InjectFault(*layout, fault, *components, [] {});
   if (!started.ok()) return started.status();
-  return WaitUntilListening(layout, *started);
+  return WaitUntilListening(*layout, *started);
 }
 
 }  // namespace kaskade

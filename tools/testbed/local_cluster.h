@@ -41,6 +41,9 @@ struct ClusterOptions {
 // when every node is up and every group serves. On failure it kills the processes that it started.
 Result<ClusterLayout> StartCluster(const std::filesystem::path& directory, const ClusterOptions& options);
 
+// Returns `layout` with `count` more nodes, and saves it. It does not start them.
+Result<ClusterLayout> AddNodesToLayout(ClusterLayout layout, uint32_t count);
+
 // Ends every process of the cluster, and keeps its data. Without `graceful` it kills them.
 Status StopCluster(const ClusterLayout& layout, bool graceful);
 
