@@ -126,14 +126,16 @@ void ClientContext::AdmitOperations() {
     if (ticket.IsQueued()) break;
   }
   for (const RequestKind kind : {RequestKind::kRead, RequestKind::kWrite}) {
-    while (TransferTicket* ticket = GetTransferWindow(kind).TakeNext()) AdvanceOperation(*ticket->operation);
+    while (TransferTicket* ticket = GetTransferScheduler(kind).TakeNext()) AdvanceOperation(*ticket->operation);
   }
 }
 
-uint64_t ClientContext::LimitReadLength(uint64_t length) {
+uint64_t ClientContext::LimitReadLength(uint64_t length, const GroupRow& row) {
   const uint64_t inline_limit = map.settings.inline_limit;
   if (length <= inline_limit) return length;
-  const uint64_t size = std::max(GetTransferWindow(RequestKind::kRead).GetMaxUnleasedSize(), inline_limit);
+  const TransferScheduler& scheduler = GetTransferScheduler(RequestKind::kRead);
+  const bool has_queue = std::ranges::any_of(row.voters, [&](Member voter) { return scheduler.HasQueue(voter.node); });
+  const uint64_t size = std::max(has_queue ? 0 : scheduler.GetMaxUnleasedSize(), inline_limit);
   return size >= length ? length : size - ((size - inline_limit) % kAllOrNothingLengthStep) + 1;
 }
 

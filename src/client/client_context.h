@@ -59,9 +59,9 @@ class ClientContext {
   size_t GetRunningCount() const { return GetOperationCount() - admission_.GetQueuedCount(); }
 
   void RecordReadSize(size_t size) { admission_.RecordReadSize(size); }
-  TransferWindow& GetTransferWindow(RequestKind kind) { return admission_.GetTransferWindow(kind); }
+  TransferScheduler& GetTransferScheduler(RequestKind kind) { return admission_.GetTransferScheduler(kind); }
   // Returns `length`, or a shorter one for which IsPayloadOmitted holds if a blob exceeds it.
-  uint64_t LimitReadLength(uint64_t length);
+  uint64_t LimitReadLength(uint64_t length, const GroupRow& row);
 
   TimePoint ComputeDeadline() const { return clock.now + options.client.timeout; }
   RequestId CreateRequestId() { return {.client = client_id_, .sequence = ++last_request_sequence_}; }

@@ -174,7 +174,7 @@ class ClientCoreImpl final : public ClientCore {
     const size_t size = outcome.ok() && outcome->data ? outcome->data->size() : 0;
     context_->RecordReadSize(size);
     if (size == 0 || !outcome->record.blob) return;
-    context_->GetTransferWindow(RequestKind::kRead).RecordDelivery(size, outcome->start_time);
+    context_->GetTransferScheduler(RequestKind::kRead).RecordDelivery(size, outcome->start_time);
   }
 
   void PutAsUpload(RestartLimit limit, std::string key, Bytes data, PutOptions options,

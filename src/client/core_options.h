@@ -55,7 +55,8 @@ struct ClientCoreOptions {
 
   uint32_t chunk_size = 1024 * 1024;  // At most kMaxChunkSize.
   uint32_t window_chunks = 4;         // Chunks that one transfer keeps in flight.
-  // All transfers share a window for each direction. It starts at twice this size. See TransferWindow.
+  // Transfers share windows for each direction: of the client, and of each node. They start at twice this size. See
+  // TransferScheduler.
   uint32_t min_transfer_window_size = 2 * 1024 * 1024;
   Duration max_transfer_queueing_delay = 250ms;
   // A blob's bytes come with the reply to a read only if they take at most this time on the link.

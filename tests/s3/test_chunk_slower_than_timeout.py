@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.test_slow_client_link import limit_later_connections, select_ports
 from s3.endpoint import MIB, Endpoint, generate_bytes, run_gateway
 
@@ -15,9 +15,7 @@ TARGET = "/clips/clip"
 TIMEOUT_S = 4
 
 
-@pytest.mark.parametrize(
-    "rate", ["20mbit", pytest.param("1500kbit", marks=mark_known_issue("only a complete chunk restarts the timeout"))]
-)
+@pytest.mark.parametrize("rate", ["20mbit", "1500kbit"])
 @pytest.mark.parametrize("method", ["PUT", "GET"])
 def test_transfer_continues_while_a_chunk_moves(network, start_cluster, method, rate):
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)

@@ -25,7 +25,7 @@ AdmissionControl::AdmissionControl(const Clock& clock, const ClientCoreOptions& 
       options_(options),
       memory_(memory),
       window_(options, std::clamp<size_t>(memory.max_window_size / kBytesPerCostUnit, 1, options.max_running_requests)),
-      transfer_windows_{{{clock, options, memory.max_window_size}, {clock, options, memory.max_window_size}}},
+      transfer_schedulers_{{{clock, options, memory.max_window_size}, {clock, options, memory.max_window_size}}},
       credit_percent_(size_t{100} * options.hedge_burst),
       update_time_(clock.now) {}
 
@@ -240,7 +240,7 @@ bool AdmissionControl::IsBacklogBehindPace() const {
 }
 
 TimePoint AdmissionControl::GetNextTime() const {
-  TimePoint time = std::min(transfer_windows_[0].GetNextTime(), transfer_windows_[1].GetNextTime());
+  TimePoint time = std::min(transfer_schedulers_[0].GetNextTime(), transfer_schedulers_[1].GetNextTime());
   if (!window_.MayStartRequest(clock_.now)) time = std::min(time, window_.GetNextStartTime());
   if (queue_.empty()) return time;
   const TimePoint pace_time = backlog_pacer_.GetAdmissionTime();

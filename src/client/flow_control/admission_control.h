@@ -12,7 +12,7 @@
 #include "client/core_options.h"
 #include "client/flow_control/client_memory.h"
 #include "client/flow_control/request_window.h"
-#include "client/flow_control/transfer_window.h"
+#include "client/flow_control/transfer_scheduler.h"
 
 namespace kaskade {
 
@@ -75,7 +75,7 @@ class AdmissionTicket {
 //   during that lease, or whose group lacks a quorum, is stalled. It then runs only a few probes, outside the window,
 //   until one of them completes. The stalled lanes take turns, but those whose group has just changed go first.
 // - Each lease earns credit, which pays for hedges, and for repeated messages during congestion.
-// - The chunks of transfers have a window for each direction, so that no small request waits behind them.
+// - The chunks of transfers have a scheduler for each direction, so that no small request waits behind them.
 class AdmissionControl {
  public:
   AdmissionControl(const Clock& clock, const ClientCoreOptions& options, ClientMemory& memory);
@@ -83,7 +83,7 @@ class AdmissionControl {
   AdmissionControl& operator=(const AdmissionControl&) = delete;
   ~AdmissionControl() { memory_.queued_requests->ReplaceCharge(charged_size_, 0); }
 
-  TransferWindow& GetTransferWindow(RequestKind kind) { return transfer_windows_[static_cast<size_t>(kind)]; }
+  TransferScheduler& GetTransferScheduler(RequestKind kind) { return transfer_schedulers_[static_cast<size_t>(kind)]; }
 
   // Gives `ticket` a lease or queues it. It must stay alive until Remove.
   void Submit(AdmissionTicket& ticket, const RequestDescription& request);
@@ -188,7 +188,7 @@ class AdmissionControl {
   const ClientCoreOptions& options_;
   ClientMemory& memory_;
   RequestWindow window_;
-  std::array<TransferWindow, 2> transfer_windows_;
+  std::array<TransferScheduler, 2> transfer_schedulers_;
   RateLimiter backlog_pacer_{options_.backlog_age / 5};
   TicketList queue_;  // In the order of arrival.
   std::vector<Lane> lanes_;

@@ -1,6 +1,7 @@
 #include "client/operations/download_operation.h"
 
 #include <algorithm>
+#include <cmath>
 #include <string_view>
 #include <utility>
 
@@ -16,6 +17,7 @@ namespace {
 constexpr Duration kMaxTimeout = 5s;
 // Without credit for the repetition, a source gets this many timeouts.
 constexpr int kUnbudgetedTimeoutFactor = 8;
+constexpr double kLoadMargin = 0.5;      // See TransferScheduler::EstimateLoad.
 constexpr size_t kMaxLateTagCount = 16;  // Of one piece.
 // How long all holders must lack a current version before it counts as lost. A failed read may pass.
 constexpr Duration kLossDelay = 4s;
@@ -113,12 +115,31 @@ void DownloadOperation::Advance() {
   if (!IsRunning()) return;
   const bool was_idle = HasAllPieces();
   if (was_idle) progress_time_ = context_.clock.now;
+  BalanceSource();
   AddPieces();
   // Before its first chunk, a replaced object only costs a restart.
   if (ticket_.has_started && (!HasAllPieces() || next_offset_ < end_offset_)) KeepBlobAlive();
   if (HasAllPieces()) return;
   SendRequests();
   RefreshMapIfStuck(progress_time_);
+}
+
+// A download keeps its source unless another voter is clearly less loaded, since that one may have to read its disk.
+// After a failure it follows the rounds of ChooseSource.
+void DownloadOperation::BalanceSource() {
+  if (!record_.blob || source_ == kNoNode || has_left_source_ || next_offset_ == end_offset_ || !HasAllPieces()) return;
+  const NodeHealth& health = context_.health;
+  double min_load = health.IsSuspect(source_) ? HUGE_VAL : GetScheduler().EstimateLoad(source_) - kLoadMargin;
+  if (min_load <= 0) return;
+  for (const Member voter : GetRow().voters) {
+    const NodeId node = voter.node;
+    if (!context_.map.IsLive(voter) || health.IsSuspect(node) || health.IsRecovering(node) || node == GetRow().stand_in)
+      continue;
+    if (const double load = GetScheduler().EstimateLoad(node); load < min_load) {
+      KASKADE_COVER("client_download_balances_source");
+      std::tie(source_, min_load) = std::pair(node, load);
+    }
+  }
 }
 
 void DownloadOperation::AddPieces() {
@@ -132,8 +153,8 @@ void DownloadOperation::AddPieces() {
       if (!piece.reservation) return;
     }
     if (record_.blob) {
-      piece.lease = context_.GetTransferWindow(RequestKind::kRead).TryAdmit(ticket_, length);
-      if (!piece.lease) return;
+      piece.lease = GetScheduler().TryAdmit(ticket_, length, GetSourceNodes());
+      if (!piece.lease) return context_.WatchNode(*this, source_);
     }
     pieces_.push_back(std::move(piece));
     next_offset_ += length;
@@ -181,6 +202,7 @@ void DownloadOperation::SendRequests() {
   for (Piece& piece : pieces_) {
     if (piece.data || piece.tag != 0) continue;
     piece.tag = CreateTag();
+    if (piece.lease) GetScheduler().SetNodes(*piece.lease, GetSourceNodes());
     context_.network.Send(MakeNodePeer(source_), PayloadRequest{.header = MakeHeader(piece.tag),
                                                                 .key = key_,
                                                                 .position = record_.position,
@@ -207,9 +229,17 @@ bool DownloadOperation::IsSourceOverdue() {
     receive_time = std::max(receive_time, context_.health.GetLinkProgress(node, source_time_).receive_time);
   }
   const bool is_sending = IsLinkMoving(receive_time, std::min(kUnbudgetedTimeoutFactor * GetLagTimeout(), kMaxTimeout));
-  if (is_sending) ExtendDeadline();
+  if (is_sending && !IsOvertaken()) ExtendDeadline();
   return (is_due(kUnbudgetedTimeoutFactor) && !is_sending) ||
          context_.transfer_resend_budget.TrySpend(CountRequestedBytes());
+}
+
+// Then the bytes that arrive are those of other downloads.
+bool DownloadOperation::IsOvertaken() const {
+  const auto piece = std::ranges::find_if(pieces_, [](const Piece& other) { return !other.data; });
+  if (piece == pieces_.end() || !piece->lease) return true;
+  const auto has_overtaken = [&](NodeId node) { return GetScheduler().IsOvertaken(*piece->lease, node); };
+  return has_overtaken(source_) || std::ranges::any_of(late_nodes_, has_overtaken);
 }
 
 bool DownloadOperation::HasSourceFailed() {
@@ -258,7 +288,9 @@ void DownloadOperation::LeaveSource(bool is_lacking) {
     loss_time_ = kNever;
   }
   tried_nodes_.push_back(std::exchange(source_, kNoNode));
+  has_left_source_ = true;
   for (Piece& piece : pieces_) {
+    if (piece.lease) GetScheduler().SetNodes(*piece.lease, {});
     if (piece.tag == 0) continue;
     if (piece.late_tags.size() == kMaxLateTagCount) piece.late_tags.erase(piece.late_tags.begin());
     piece.late_tags.push_back(std::exchange(piece.tag, 0));
@@ -395,13 +427,13 @@ void DownloadOperation::HandleReply(PayloadReply&& reply) {
   lacking_nodes_.clear();
   loss_time_ = replacement_time_ = kNever;
   ExtendDeadline();
-  ExtendScopeDeadline();
   context_.transfer_resend_budget.RecordChunk(piece->range.length);
   piece->data = std::move(reply.chunk.data);
   piece->crc32c = reply.chunk.crc32c;
   if (piece->lease) {
-    context_.GetTransferWindow(RequestKind::kRead)
-        .CompleteLease(std::move(piece->lease), context_.read_hedge_delay.GetDelay());
+    const Duration delay = context_.read_hedge_delay.GetDelay();
+    if (tag == piece->tag) GetScheduler().CompleteNode(*piece->lease, source_, delay);
+    GetScheduler().CompleteLease(std::move(piece->lease), delay);
   }
   progress_time_ = context_.clock.now;
   if (tag != piece->tag) return;

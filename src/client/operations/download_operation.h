@@ -10,8 +10,8 @@
 
 namespace kaskade {
 
-// Fetches a range of one committed version, with a window of chunks in flight to one holder. If that holder fails, is
-// overdue or lacks the payload, the unanswered chunks go to the next.
+// Fetches a range of one committed version, with a window of chunks in flight to one holder of low load. If that holder
+// fails, is overdue or lacks the payload, the unanswered chunks go to the next.
 class DownloadOperation final : public TransferOperation, public std::enable_shared_from_this<DownloadOperation> {
  public:
   // `range` must be clipped. `outcome.data`, if set, is the start of it. If the download `is_restartable`, its caller
@@ -44,11 +44,15 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
     ByteBudget::Reservation reservation;  // If it is read ahead.
   };
 
+  TransferScheduler& GetScheduler() const { return context_.GetTransferScheduler(RequestKind::kRead); }
+  ChunkNodes GetSourceNodes() const { return source_ != kNoNode ? ChunkNodes{source_} : ChunkNodes(); }
   bool HasAllPieces() const;
+  void BalanceSource();
   void AddPieces();
   void DeliverData();
   uint64_t CountRequestedBytes() const;
   bool IsSourceOverdue();
+  bool IsOvertaken() const;
   bool HasSourceFailed();
   bool MayLateNodeHoldBlob() const;
   // Whether a store that may have the blob has not answered that it lacks it.
@@ -80,6 +84,7 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   // Only these may have a version that is replaced before its group moves. They keep it while they are read.
   std::vector<Member> initial_holders_;
   NodeId source_;
+  bool has_left_source_ = false;
   std::vector<NodeId> tried_nodes_;      // In this round.
   std::vector<NodeId> late_nodes_;       // Left since the last progress, although they may have the payload.
   std::vector<NodeId> lacking_nodes_;    // By their latest answer since the last progress.

@@ -81,7 +81,7 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
   // Looks for a newer map if the operation has made no progress for a while since `progress_time`.
   void RefreshMapIfStuck(TimePoint progress_time);
 
-  // Call for a reply that advances a transfer. A moving link does not count: its bytes may be those of other requests.
+  // Call when a payload of this operation has moved. A moving link does not suffice: it is shared with other requests.
   void ExtendScopeDeadline();
 
   // Ends the delivery of events. The object lives on until the current event is handled.

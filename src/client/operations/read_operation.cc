@@ -27,7 +27,7 @@ void ReadOperation::Advance() {
     if (KASKADE_PLANTED_BUG("old_client_gets_split_map"))
       group_ = context_.map.groups.GetIds()[((GetKeyHash(key_) >> 32) * context_.map.groups.GetCount()) >> 32];
     start_time_ = context_.clock.now;
-    if (may_omit_blob_) range_.length = context_.LimitReadLength(range_.length);
+    if (may_omit_blob_) range_.length = context_.LimitReadLength(range_.length, GetRow());
     UpdateVoters();
     SendFirstRequests();
   } else if (row_version_ != GetRow().version) {

@@ -32,9 +32,10 @@ class TransferOperation : public ClientOperation {
   // Returns whether `progress_time`, from NodeHealth::GetLinkProgress, is within `timeout`, and has Advance called when
   // that ends. A chunk that is still moving must not be repeated over the same link.
   bool IsLinkMoving(TimePoint progress_time, Duration timeout) { return !IsDue(progress_time + timeout); }
-  // Restarts the client's timeout, if a call is pending.
+  // Call when bytes of this transfer have moved. Restarts the timeout of a pending call, and that of its scope.
   void ExtendDeadline() {
     if (deadline_ != kNever) deadline_ = context_.ComputeDeadline();
+    ExtendScopeDeadline();
   }
 
   // Call for each reply that makes progress, with the time since which it was awaited.
@@ -42,8 +43,8 @@ class TransferOperation : public ClientOperation {
   // Returns how long a node that answers pings may make no progress. It grows with the time that chunks take.
   Duration GetLagTimeout() const {
     return context_.options.lag_timeout +
-           2 * std::max({chunk_time_, context_.GetTransferWindow(RequestKind::kRead).GetQueueingDelay(),
-                         context_.GetTransferWindow(RequestKind::kWrite).GetQueueingDelay()});
+           2 * std::max({chunk_time_, context_.GetTransferScheduler(RequestKind::kRead).GetQueueingDelay(),
+                         context_.GetTransferScheduler(RequestKind::kWrite).GetQueueingDelay()});
   }
 
   bool IsBeingServed() const override;

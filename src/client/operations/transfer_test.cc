@@ -226,7 +226,7 @@ TEST_P(UploadTest, NeitherRepeatsNorTimesOutWhileBytesMove) {
   StageChunks();
   const size_t first_window_size = client_sent_size_;
   for (const TimePoint end_time = clock_.now + 2 * options_.client.timeout; clock_.now < end_time;) {
-    network_.bulk_progress.send_time = clock_.now;
+    network_.bulk_progress = {.send_time = clock_.now, .unacknowledged_size = 1};
     AdvanceTime(100ms);
   }
   StageChunks();

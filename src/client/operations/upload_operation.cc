@@ -252,17 +252,30 @@ void UploadOperation::CompleteLeases() {
     if (holder.path.empty()) first_hop_size = std::min(first_hop_size, holder.staged_size);
     forward_count = std::max(forward_count, static_cast<int>(holder.path.size()));
   }
+  const auto get_base_delay = [&](const LeasedChunk& chunk, int hop_count) {
+    return context_.write_hedge_delay.GetDelay() +
+           std::min(now - std::min(chunk.first_hop_time, now), (now - chunk.send_time) * hop_count / (hop_count + 1));
+  };
   for (LeasedChunk& chunk : leases_) {
     if (chunk.end_offset <= first_hop_size) chunk.first_hop_time = std::min(chunk.first_hop_time, now);
+    for (const Holder& holder : holders_) {
+      if (holder.staged_size < chunk.end_offset) continue;
+      GetScheduler().CompleteNode(*chunk.lease, holder.member.node,
+                                  get_base_delay(chunk, static_cast<int>(holder.path.size())));
+    }
+    GetScheduler().SetNodes(*chunk.lease, ListReceivers(chunk.end_offset));
   }
-  const uint64_t staged_size = std::ranges::min_element(holders_, {}, &Holder::staged_size)->staged_size;
-  for (; !leases_.empty() && leases_.front().end_offset <= staged_size; leases_.pop_front()) {
-    LeasedChunk& chunk = leases_.front();
-    const Duration forward_time =
-        std::min(now - chunk.first_hop_time, (now - chunk.send_time) * forward_count / (forward_count + 1));
-    context_.GetTransferWindow(RequestKind::kWrite)
-        .CompleteLease(std::move(chunk.lease), context_.write_hedge_delay.GetDelay() + forward_time);
+  for (; !leases_.empty() && ListReceivers(leases_.front().end_offset).empty(); leases_.pop_front()) {
+    GetScheduler().CompleteLease(std::move(leases_.front().lease), get_base_delay(leases_.front(), forward_count));
   }
+}
+
+ChunkNodes UploadOperation::ListReceivers(uint64_t end_offset) const {
+  ChunkNodes nodes;
+  for (const Holder& holder : holders_) {
+    if (holder.staged_size < end_offset) nodes.push_back(holder.member.node);
+  }
+  return nodes;
 }
 
 void UploadOperation::SendSizeQuery(Holder& holder) {
@@ -294,7 +307,7 @@ void UploadOperation::ChooseChunkSize() {
   // On an unknown link only an object of one chunk is split, which costs little if the link is fast.
   const bool is_slow = context_.chunk_delay.HasSamples() ? context_.chunk_delay.GetDelay() > options.slow_chunk_delay
                                                          : request_.has_value();
-  const bool is_split = options.forwards_uploads && is_slow && context_.GetTransferWindow(RequestKind::kWrite).IsIdle();
+  const bool is_split = options.forwards_uploads && is_slow && GetScheduler().IsIdle();
   chunk_size_ = is_split ? std::min(options.small_chunk_size, options.chunk_size) : options.chunk_size;
   is_star_ = request_ && digest_.size <= uint64_t{options.max_star_chunks} * chunk_size_;
 }
@@ -315,7 +328,7 @@ void UploadOperation::MoveWindow() {
   const size_t max_count = size_t{context_.options.window_chunks} * context_.options.chunk_size / chunk_size_;
   while (!holders_.empty() && window_.size() < max_count && GetPendingSize() > (request_ ? 0 : chunk_size_)) {
     const uint64_t size = std::min<uint64_t>(chunk_size_, GetPendingSize());
-    std::unique_ptr<ChunkLease> lease = context_.GetTransferWindow(RequestKind::kWrite).TryAdmit(ticket_, size);
+    std::unique_ptr<ChunkLease> lease = GetScheduler().TryAdmit(ticket_, size, ListReceivers(chunked_size_ + size));
     if (!lease) break;
     leases_.push_back({chunked_size_ + size, std::move(lease), context_.clock.now});
     for (Holder& holder : holders_) {
@@ -364,7 +377,6 @@ void UploadOperation::RecordProgress() {
   progress_time_ = context_.clock.now;
   has_no_space_reply_ = false;
   ExtendDeadline();
-  ExtendScopeDeadline();
 }
 
 // A node that has left the group has deleted the staged bytes. One that is booting replies without a row version.

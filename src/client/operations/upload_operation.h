@@ -85,6 +85,9 @@ class UploadOperation final : public TransferOperation {
   };
 
   uint64_t GetPendingSize() const { return digest_.size - chunked_size_; }
+  TransferScheduler& GetScheduler() const { return context_.GetTransferScheduler(RequestKind::kWrite); }
+  // Returns the holders that lack the chunk that ends at `end_offset`.
+  ChunkNodes ListReceivers(uint64_t end_offset) const;
   bool IsBeingServed() const override;
   bool IsIdle(const Holder& holder) const;
   void ReportError(const Status& error);
@@ -121,6 +124,7 @@ class UploadOperation final : public TransferOperation {
   void PlanPaths();
   uint64_t GetResumeOffset(const Holder& holder) const;
   bool ConnectToHolders();
+  bool HasUnacknowledgedBytes(const Holder& holder) const;
   bool IsOverdue(const Holder& holder);
   void SendChunks();
   // Sends the first chunk that a holder of `route` is due to get, and returns whether there was one.

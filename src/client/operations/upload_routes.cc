@@ -155,6 +155,13 @@ bool UploadOperation::ConnectToHolders() {
   return should_wait && std::ranges::none_of(holders_, &Holder::tag);
 }
 
+// Otherwise the bytes that move are those of later uploads.
+bool UploadOperation::HasUnacknowledgedBytes(const Holder& holder) const {
+  const NodeId node = holder.member.node;
+  return !leases_.empty() && context_.network.GetBulkProgress(MakeNodePeer(node)).unacknowledged_size >
+                                 GetScheduler().GetLaterSize(*leases_.back().lease, node);
+}
+
 bool UploadOperation::IsOverdue(const Holder& holder) {
   const NodeId node = holder.member.node;
   const Duration timeout = context_.options.resend_interval * (2 << std::min(holder.failure_count, 2U));
@@ -164,7 +171,7 @@ bool UploadOperation::IsOverdue(const Holder& holder) {
   }
   if (!IsLinkMoving(GetSendProgressTime(holder.wait_time), timeout)) return true;
   // Repetitions move too, also to a node that never answers.
-  if (holder.failure_count == 0) ExtendDeadline();
+  if (holder.failure_count == 0 && HasUnacknowledgedBytes(holder)) ExtendDeadline();
   return false;
 }
 
