@@ -26,6 +26,7 @@ constexpr Duration kProbeTimeout = 6s;        // Longer than the limit of a hand
 constexpr Duration kOtherLeaderTimeout = 1s;  // After a provisional reply.
 constexpr Duration kSubscriptionInterval = 5s;
 constexpr Duration kHealthPollInterval = 50ms;
+constexpr Duration kHealthPollIntervalPerGroup = 1us;  // The monitor visits every group for each poll.
 // The leader starts the commit of an attempt only before the call's deadline, or within this time if that is later. Its
 // reply may then take kCommitTimeout.
 constexpr Duration kMinAttemptLifetime = 3s;
@@ -92,6 +93,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   }
 
   Result<ClusterMap> WaitForMap(Epoch min_epoch, Duration timeout) override {
+    SubscribeToMap();
     std::unique_lock lock(mutex_);
     changed_.wait_for(lock, timeout, [&] { return map_.epoch >= min_epoch || IsDenied(); });
     if (map_.epoch >= min_epoch) return map_;
@@ -255,6 +257,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   void PostMessage(PeerId server, Message message) {
     loop_->Post([this, server, message = std::move(message)] {
       if (server.role == Role::kNode) {
+        needs_map_ = true;
         const std::string& address = map_.GetNode(static_cast<NodeId>(server.id)).address;
         if (address.empty()) return;
         transport_->SetAddress(server, address);
@@ -370,11 +373,24 @@ class AdminClientImpl final : public AdminClient, private Actor {
     changed_.notify_all();
   }
 
+  // Most commands need no map, which grows with the cluster.
+  void SubscribeToMap() {
+    loop_->Post([this] { needs_map_ = true; });
+  }
+
   void HandleUpdate(PeerId sender, const MapUpdate& update) {
-    for (const MapDelta& delta : DecodeDeltas(update)) {
+    const RowFilter is_needed = [this](const MapDelta& delta, GroupId /*group*/, const GroupRow& /*row*/) {
+      return delta.epoch > map_.epoch && (delta.base_epoch != 0 || on_delta_);
+    };
+    for (Bytes input = update.encoded_deltas.bytes; !input.empty();) {
+      std::optional<DecodedDelta> decoded = TakeDelta(input, is_needed);
+      if (!decoded) return;
+      const MapDelta& delta = decoded->delta;
       if (delta.epoch <= map_.epoch) continue;
+      // The callback reads `map_` without the lock, so no lookup may have to decode a page.
+      if (on_delta_) decoded->groups.reset();
       std::unique_lock lock(mutex_);
-      if (!map_.ApplyDelta(delta)) return transport_->Send(sender, MapSubscription{map_.epoch});
+      if (!decoded->ApplyTo(map_)) return transport_->Send(sender, MapSubscription{map_.epoch});
       lock.unlock();
       if (on_delta_) on_delta_(map_, delta);
       changed_.notify_all();
@@ -391,6 +407,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   }
 
   TimePoint Poll() override {
+    if (!needs_map_) return kNever;
     const TimePoint now = loop_->GetClock().now;
     for (const PeerId monitor : monitors_) {
       if (now < subscription_times_[monitor.id]) continue;
@@ -404,6 +421,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   const std::unique_ptr<Transport> transport_;
   const DeltaCallback on_delta_;
   const std::vector<PeerId> monitors_;
+  bool needs_map_ = on_delta_ != nullptr;
   std::vector<TimePoint> subscription_times_;
   const std::vector<std::string> monitor_addresses_;
 
@@ -463,7 +481,7 @@ Result<ClusterHealth> AdminClient::WaitForHealth(const std::function<bool(const 
                        health->group_count, health->serving_group_count, health->clean_group_count,
                        health->is_balanced ? "" : ", and more are to be placed");
     }
-    std::this_thread::sleep_for(kHealthPollInterval);
+    std::this_thread::sleep_for(kHealthPollInterval + kHealthPollIntervalPerGroup * health->group_count);
   }
 }
 

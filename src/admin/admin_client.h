@@ -25,7 +25,8 @@ class AdminClient {
   // not call the client.
   using DeltaCallback = std::function<void(const ClusterMap& map, const MapDelta& delta)>;
 
-  // Subscribes to the map at all monitors. Succeeds even if no monitor runs yet.
+  // Subscribes to the map at all monitors: at once with `on_delta`, and otherwise when a call needs it. Succeeds even
+  // if no monitor runs yet.
   static Result<std::unique_ptr<AdminClient>> Create(const Config& config, DeltaCallback on_delta = {});
   virtual ~AdminClient() = default;
 

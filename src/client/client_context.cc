@@ -26,7 +26,7 @@ ClientContext::ClientContext(const Clock& driver_clock, Network& driver_network,
       random(seed),
       read_hedge_delay(options.read_hedge_delay),
       health(clock, network, options, map, read_hedge_delay),
-      map_cache(clock, network, options, map, health, random),
+      map_cache(clock, network, options, mutable_map, health, random, memory->row_pages),
       write_hedge_delay(options.write_hedge_delay),
       client_id_(std::max<uint64_t>(random.DrawBits(), 1)),
       timers_(options.timer_resolution, clock.now) {

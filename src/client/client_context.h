@@ -75,7 +75,8 @@ class ClientContext {
   const ClientCoreOptions options;
   const std::shared_ptr<ClientMemory> memory;
   ClientRandom random;
-  ClusterMap map;  // Written by `map_cache` only.
+  ClusterMap mutable_map;  // For `map_cache` only.
+  const ClusterMap& map = mutable_map;
   AdaptiveDelay read_hedge_delay;
   NodeHealth health;
   MapCache map_cache;

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <future>
 
+#include "base/descriptor_budget.h"
 #include "base/log.h"
 #include "base/service_manager.h"
 #include "base/status.h"
@@ -11,6 +12,7 @@
 #include "gateway/lifecycle/background_service.h"
 #include "gateway/runtime/resource_limits.h"
 #include "gateway/s3_service.h"
+#include "net/connection_pool.h"
 #include "net/event_loop.h"
 #include "net/metrics/metrics_endpoint.h"
 #include "net/socket.h"
@@ -43,6 +45,17 @@ Status ReloadCredentials(const std::string& path, const std::vector<S3Service*>&
   return {};
 }
 
+ConnectionPoolOptions MakePoolOptions(const GatewayOptions& options, size_t thread_count) {
+  constexpr size_t kMaxDefaultConnectionCount = 16384;
+  constexpr size_t kThreadsPerPoolThread = 2;
+  // Half of the descriptors are for HTTP. Each thread, and the background client, has two connections to a node.
+  const size_t connection_count =
+      options.max_node_connection_count.value_or(std::min(kMaxDefaultConnectionCount, GetDescriptorLimit() / 2));
+  return {.identity = kAnyGateway,
+          .thread_count = (thread_count + kThreadsPerPoolThread - 1) / kThreadsPerPoolThread,
+          .max_unshared_node_count = connection_count / (2 * (thread_count + 1))};
+}
+
 }  // namespace
 
 Status RunGateway(const GatewayOptions& options) {
@@ -73,15 +86,18 @@ Status RunGateway(const GatewayOptions& options) {
   std::vector<std::unique_ptr<Client>> clients;
   std::vector<EventLoop*> client_loops;
   const size_t thread_count = options.thread_count.value_or(GetDefaultThreadCount());
+  const Result<Config> config = LoadConfig(options.config_path);
+  if (!config.ok()) return config.status();
+  const auto pool = std::make_shared<ConnectionPool>(*config, MakePoolOptions(options, thread_count));
   while (clients.size() < thread_count) {
     Result<std::unique_ptr<Client>> client = OpenClientAs(
-        kAnyGateway, options.config_path, {.timeout = options.server.request_timeout, .connect_eagerly = true});
+        kAnyGateway, options.config_path, {.timeout = options.server.request_timeout, .connect_eagerly = true}, pool);
     if (!client.ok()) return client.status();
     client_loops.push_back(&GetClientLoop(**client));
     clients.push_back(*std::move(client));
   }
   Result<std::unique_ptr<Client>> background_client =
-      OpenClientAs(kAnyGateway, options.config_path, {.timeout = options.server.request_timeout});
+      OpenClientAs(kAnyGateway, options.config_path, {.timeout = options.server.request_timeout}, pool);
   if (!background_client.ok()) return background_client.status();
   clients.push_back(*std::move(background_client));
   background = std::make_unique<BackgroundService>(*clients.back(), options.sweep, options.cursors);

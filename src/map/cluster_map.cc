@@ -8,6 +8,20 @@
 #include "map/quorum.h"
 
 namespace kaskade {
+namespace {
+
+// Applies all but the rows.
+void ApplyHeader(ClusterMap& map, const MapDelta& delta) {
+  if (delta.base_epoch == 0) map.nodes.assign(delta.nodes.size(), {});
+  map.epoch = delta.epoch;
+  if (delta.settings) map.settings = *delta.settings;
+  for (const NodeChange& change : delta.nodes) {
+    if (change.node >= map.nodes.size()) map.nodes.resize(size_t{change.node} + 1);
+    map.nodes[change.node] = change.record;
+  }
+}
+
+}  // namespace
 
 const NodeRecord& ClusterMap::GetNode(NodeId node) const {
   static const NodeRecord kUnused;
@@ -37,24 +51,30 @@ GroupId ClusterMap::GetGroupOfKey(std::string_view key) const {
 bool ClusterMap::ApplyDelta(const MapDelta& delta) {
   const bool is_snapshot = delta.base_epoch == 0;
   if (delta.epoch <= epoch || (!is_snapshot && delta.base_epoch != epoch) || !IsValidDelta(*this, delta)) return false;
-  if (is_snapshot) nodes.assign(delta.nodes.size(), {});
-  epoch = delta.epoch;
-  if (delta.settings) settings = *delta.settings;
-  for (const NodeChange& change : delta.nodes) {
-    if (change.node >= nodes.size()) nodes.resize(size_t{change.node} + 1);
-    nodes[change.node] = change.record;
-  }
+  ApplyHeader(*this, delta);
   if (is_snapshot || groups.empty()) groups = LeafTable(std::vector<GroupRow>(GetRootCountAfter(*this, delta)));
   groups.SetRows(delta.rows);
   return true;
 }
 
+bool ClusterMap::ApplySnapshot(const MapDelta& snapshot, LeafTable snapshot_groups) {
+  if (snapshot.epoch <= epoch || !IsValidSnapshot(*this, snapshot, snapshot_groups)) return false;
+  ApplyHeader(*this, snapshot);
+  groups = std::move(snapshot_groups);
+  return true;
+}
+
 MapDelta ClusterMap::MakeSnapshot() const {
-  MapDelta snapshot{.epoch = epoch, .settings = settings};
-  for (NodeId node = 0; node < nodes.size(); ++node) snapshot.nodes.push_back({node, nodes[node]});
+  MapDelta snapshot = MakeSnapshotHeader();
   snapshot.rows.reserve(groups.GetCount());
-  for (const GroupId group : groups.GetIds()) snapshot.rows.push_back({group, groups[group]});
+  groups.VisitRows([&](GroupId group, const GroupRow& row) { snapshot.rows.push_back({group, row}); });
   return snapshot;
+}
+
+MapDelta ClusterMap::MakeSnapshotHeader() const {
+  MapDelta header{.epoch = epoch, .settings = settings};
+  for (NodeId node = 0; node < nodes.size(); ++node) header.nodes.push_back({node, nodes[node]});
+  return header;
 }
 
 void ClusterMap::SplitGroup(GroupId group) {

@@ -131,7 +131,11 @@ struct ClusterMap {
 
   // Applies `delta` and returns true, unless it is not newer, does not follow `epoch` or fails IsValidDelta.
   bool ApplyDelta(const MapDelta& delta);
+  // The same for a snapshot whose rows are in `snapshot_groups`, and IsValidSnapshot. It ignores `snapshot.rows`.
+  bool ApplySnapshot(const MapDelta& snapshot, LeafTable snapshot_groups);
   MapDelta MakeSnapshot() const;
+  // Without the rows.
+  MapDelta MakeSnapshotHeader() const;
   // Replaces `group` by its children, as a split in `epoch` does.
   void SplitGroup(GroupId group);
 

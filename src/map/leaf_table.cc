@@ -2,14 +2,103 @@
 
 #include <algorithm>
 #include <iterator>
-#include <numeric>
 #include <utility>
 
-namespace kaskade {
+#include "map/map_limits.h"
+#include "map/row_page_cache.h"
 
-LeafTable::LeafTable(std::vector<GroupRow> root_rows) : rows_(std::move(root_rows)), root_slots_(rows_.size()) {
-  std::iota(root_slots_.begin(), root_slots_.end(), 0);
-  ids_ = root_slots_;
+namespace kaskade {
+namespace {
+
+// Calls `visit` for each of `rows`, which are those of `leaf_bits` in the page `page_index`.
+template <typename Visit>
+void VisitPageRows(uint32_t page_index, uint32_t leaf_bits, const GroupRow* rows, const Visit& visit) {
+  for (; leaf_bits != 0; leaf_bits &= leaf_bits - 1) {
+    visit((page_index * LeafTable::kPageSize) + std::countr_zero(leaf_bits), *rows++);
+  }
+}
+
+}  // namespace
+
+template <typename Visit>
+void LeafTable::VisitPages(Visit visit) const {
+  for (size_t position = 0; position < ids_.size();) {
+    const uint32_t page_index = GetPageIndex(ids_[position]);
+    const Page& page = pages_.at(page_index);
+    visit(page_index, page);
+    position += std::popcount(page.leaf_bits);
+  }
+}
+
+std::optional<LeafTable> LeafTable::DecodePages(uint32_t root_count, std::vector<Bytes> blocks,
+                                                const RowVisitor& visit) {
+  LeafTable table;
+  std::vector<GroupId>& ids = table.ids_;
+  table.pages_.reserve(blocks.size());
+  bool is_valid = true;
+  const RowVisitor add_row = [&](GroupId group, const GroupRow& row) {
+    is_valid = is_valid && (ids.empty() || group > ids.back()) && IsValidRow(row);
+    ids.push_back(group);
+    if (is_valid) visit(group, row);
+  };
+  for (Bytes& block : blocks) {
+    const size_t first = ids.size();
+    if (block.empty() || !ReadRowBlock(block.view(), add_row) || !is_valid) return std::nullopt;
+    const auto [page, is_new] = table.pages_.try_emplace(GetPageIndex(ids[first]), Page{.block = std::move(block)});
+    if (!is_new || GetPageIndex(ids.back()) != page->first) return std::nullopt;
+    for (const GroupId group : std::span(ids).subspan(first)) page->second.leaf_bits |= Page::GetBit(group);
+  }
+  ids.shrink_to_fit();
+  table.tree_.root_count = root_count != 0 ? root_count : static_cast<uint32_t>(ids.size());
+  if (!table.IsPartition()) return std::nullopt;
+  if (!ids.empty()) table.min_depth_ = table.tree_.GetDepth(ids.front());
+  return table;
+}
+
+// A breadth-first traversal meets the IDs in ascending order.
+bool LeafTable::IsPartition() const {
+  if (tree_.root_count > ids_.size()) return false;
+  std::vector<GroupId> retired_ids;
+  auto next_leaf = ids_.begin();
+  for (size_t index = 0; index < tree_.root_count + (2 * retired_ids.size()); ++index) {
+    const size_t child_index = index - tree_.root_count;
+    const GroupId group =
+        index < tree_.root_count ? index : tree_.GetChild(retired_ids[child_index / 2], child_index % 2);
+    if (next_leaf != ids_.end() && *next_leaf == group) {
+      ++next_leaf;
+    } else if (tree_.CanSplit(group) && tree_.root_count + retired_ids.size() < ids_.size()) {
+      retired_ids.push_back(group);
+    } else {
+      return false;
+    }
+  }
+  return next_leaf == ids_.end();
+}
+
+LeafTable::LeafTable(std::vector<GroupRow> root_rows) {
+  for (GroupRow& row : root_rows) AddRoot(std::move(row));
+}
+
+void LeafTable::VisitRows(const RowVisitor& visit) const {
+  VisitPages([&](uint32_t page_index, const Page& page) {
+    const GroupRow* rows = page.own_rows.empty() ? page.shared_rows.get() : page.own_rows.data();
+    if (rows != nullptr) return VisitPageRows(page_index, page.leaf_bits, rows, visit);
+    ReadRowBlock(page.block.view(), visit);
+  });
+}
+
+std::vector<GroupId> LeafTable::ListGroupsOfNode(NodeId node) const {
+  std::vector<GroupId> groups;
+  VisitRows([&](GroupId group, const GroupRow& row) {
+    if (NamesNode(row, node)) groups.push_back(group);
+  });
+  return groups;
+}
+
+GroupRow& LeafTable::operator[](GroupId group) {
+  KASKADE_CHECK(Contains(group));
+  Page& page = EditPage(group);
+  return page.own_rows[page.GetRowIndex(group)];
 }
 
 std::optional<GroupId> LeafTable::FindCoveringLeaf(GroupId group) const {
@@ -36,29 +125,24 @@ std::vector<GroupId> LeafTable::ListLeaves(GroupId group) const {
 }
 
 GroupRow& LeafTable::AddRoot(GroupRow row) {
-  KASKADE_CHECK(child_slots_.empty());
-  root_slots_.push_back(static_cast<uint32_t>(rows_.size()));
-  ids_.push_back(root_slots_.back());
-  return rows_.emplace_back(std::move(row));
+  KASKADE_CHECK(ids_.size() == tree_.root_count);
+  return InsertRow(ids_.emplace_back(tree_.root_count++), std::move(row));
 }
 
 void LeafTable::SetRows(std::span<const RowChange> changes) {
   std::vector<GroupId> retired_ids;
   const size_t previous_count = ids_.size();
   for (const auto& [group, row] : changes) {
-    uint32_t slot = FindSlot(group);
-    if (slot == kNoSlot) {
-      if (const std::optional<GroupId> ancestor = FindCoveringLeaf(group)) {
-        slot = RemoveSlot(*ancestor);
-        retired_ids.push_back(*ancestor);
-      } else {
-        slot = static_cast<uint32_t>(rows_.size());
-        rows_.emplace_back();
-      }
-      child_slots_[group] = slot;
-      ids_.push_back(group);
+    if (Contains(group)) {
+      (*this)[group] = row;
+      continue;
     }
-    rows_[slot] = row;
+    if (const std::optional<GroupId> ancestor = FindCoveringLeaf(group)) {
+      EraseRow(*ancestor);
+      retired_ids.push_back(*ancestor);
+    }
+    InsertRow(group, row);
+    ids_.push_back(group);
   }
   if (retired_ids.empty()) return;
   const auto added_ids = ids_.begin() + static_cast<ptrdiff_t>(previous_count);
@@ -66,9 +150,26 @@ void LeafTable::SetRows(std::span<const RowChange> changes) {
   std::inplace_merge(ids_.begin(), added_ids, ids_.end());
   std::ranges::sort(retired_ids);
   std::vector<GroupId> ids;
-  ids.reserve(rows_.size());
+  ids.reserve(ids_.size() - retired_ids.size());
   std::ranges::set_difference(ids_, retired_ids, std::back_inserter(ids));
   ids_ = std::move(ids);
+  min_depth_ = tree_.GetDepth(ids_.front());
+}
+
+std::vector<Bytes> LeafTable::EncodePages() const {
+  std::vector<Bytes> blocks;
+  blocks.reserve(pages_.size());
+  VisitPages([&](uint32_t page_index, const Page& page) { blocks.push_back(EncodePage(page_index, page)); });
+  return blocks;
+}
+
+void LeafTable::CompactPages() {
+  for (const uint32_t page_index : std::exchange(own_page_indexes_, {})) {
+    const auto found = pages_.find(page_index);
+    if (found == pages_.end()) continue;
+    Page& page = found->second;
+    page = {.leaf_bits = page.leaf_bits, .block = EncodePage(page_index, page)};
+  }
 }
 
 bool LeafTable::operator==(const LeafTable& other) const {
@@ -76,11 +177,48 @@ bool LeafTable::operator==(const LeafTable& other) const {
          std::ranges::all_of(ids_, [&](GroupId group) { return (*this)[group] == other[group]; });
 }
 
-uint32_t LeafTable::RemoveSlot(GroupId leaf) {
-  if (GetTree().IsRoot(leaf)) return std::exchange(root_slots_[leaf], kNoSlot);
-  const uint32_t slot = child_slots_.at(leaf);
-  child_slots_.erase(leaf);
-  return slot;
+const GroupRow* LeafTable::DecodePage(uint32_t page_index, const Page& page) const {
+  if (page_cache_) {
+    page.shared_rows = page_cache_->DecodePage(page_index, page.block);
+    return page.shared_rows.get();
+  }
+  page.own_rows = DecodeRows(page.block.view());
+  own_page_indexes_.push_back(page_index);
+  return page.own_rows.data();
+}
+
+const Bytes& LeafTable::EncodePage(uint32_t page_index, const Page& page) {
+  if (page.block.empty()) {
+    RowBlockWriter writer;
+    VisitPageRows(page_index, page.leaf_bits, page.own_rows.data(),
+                  [&](GroupId group, const GroupRow& row) { writer.AddRow(group, row); });
+    page.block = Bytes::Copy(writer.GetBlock());
+  }
+  return page.block;
+}
+
+// `shared_rows` stays until CompactPages, since the caller may hold a reference to one of them.
+LeafTable::Page& LeafTable::EditPage(GroupId group) {
+  Page& page = pages_[GetPageIndex(group)];
+  if (page.own_rows.empty()) {
+    page.own_rows = DecodeRows(page.block.view());
+    own_page_indexes_.push_back(GetPageIndex(group));
+  }
+  page.block = {};
+  return page;
+}
+
+GroupRow& LeafTable::InsertRow(GroupId group, GroupRow row) {
+  Page& page = EditPage(group);
+  page.leaf_bits |= Page::GetBit(group);
+  return *page.own_rows.insert(page.own_rows.begin() + page.GetRowIndex(group), std::move(row));
+}
+
+void LeafTable::EraseRow(GroupId group) {
+  Page& page = EditPage(group);
+  page.own_rows.erase(page.own_rows.begin() + page.GetRowIndex(group));
+  page.leaf_bits &= ~Page::GetBit(group);
+  if (page.leaf_bits == 0) pages_.erase(GetPageIndex(group));
 }
 
 }  // namespace kaskade

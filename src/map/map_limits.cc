@@ -17,6 +17,15 @@ bool IsPartition(std::vector<HashRange> ranges, uint64_t hash_count) {
   return covered_count == hash_count && std::ranges::adjacent_find(ranges, &HashRange::Overlaps) == ranges.end();
 }
 
+bool HasValidCounters(const MapDelta& delta) {
+  return delta.epoch < kMaxCounter && std::ranges::all_of(
+                                          delta.nodes,
+                                          [](const NodeChange& change) {
+                                            return change.node < kMaxNodeCount &&
+                                                   change.record.incarnation.value() < kMaxCounter;
+                                          });
+}
+
 }  // namespace
 
 bool IsValidRow(const GroupRow& row, size_t node_count) {
@@ -36,11 +45,8 @@ size_t GetRootCountAfter(const ClusterMap& map, const MapDelta& delta) {
 }
 
 bool IsValidDelta(const ClusterMap& map, const MapDelta& delta) {
-  for (const auto& [node, record] : delta.nodes) {
-    if (node >= kMaxNodeCount || record.incarnation.value() >= kMaxCounter) return false;
-  }
   const auto is_valid_row = [](const RowChange& change) { return IsValidRow(change.row); };
-  if (delta.epoch >= kMaxCounter || !std::ranges::all_of(delta.rows, is_valid_row)) return false;
+  if (!HasValidCounters(delta) || !std::ranges::all_of(delta.rows, is_valid_row)) return false;
   const size_t root_count = GetRootCountAfter(map, delta);
   if (!map.groups.empty() && root_count != map.groups.GetTree().root_count) return false;
   const GroupTree tree{static_cast<uint32_t>(root_count)};
@@ -67,6 +73,15 @@ bool IsValidDelta(const ClusterMap& map, const MapDelta& delta) {
   const auto is_retired = [&](GroupId group) { return std::ranges::binary_search(retired_groups, group); };
   return std::ranges::none_of(delta.rows, is_retired, &RowChange::group) &&
          IsPartition(std::move(added_ranges), retired_hash_count);
+}
+
+bool IsValidSnapshot(const ClusterMap& map, const MapDelta& snapshot, const LeafTable& groups) {
+  if (!HasValidCounters(snapshot) || !snapshot.settings) return false;
+  if (snapshot.settings->GetRootGroupCount() != 0 && snapshot.settings->GetVersion() < ClusterVersion::kUpgradedClients)
+    return false;
+  const auto is_retired = [&](GroupId group) { return map.groups.IsRetired(group); };
+  return map.groups.empty() ||
+         (groups.GetTree() == map.groups.GetTree() && std::ranges::none_of(groups.GetIds(), is_retired));
 }
 
 }  // namespace kaskade

@@ -21,5 +21,7 @@ size_t GetRootCountAfter(const ClusterMap& map, const MapDelta& delta);
 // Whether `delta` has valid node IDs and rows, gives each hash exactly one group, and keeps the root count and the
 // splits of `map`. A split needs cluster version 3.
 bool IsValidDelta(const ClusterMap& map, const MapDelta& delta);
+// The same for a snapshot whose rows are in `groups`, which came from LeafTable::DecodePages with its root count.
+bool IsValidSnapshot(const ClusterMap& map, const MapDelta& snapshot, const LeafTable& groups);
 
 }  // namespace kaskade

@@ -140,8 +140,8 @@ bool BootRegistry::IsInHistory(const BootRequest& request) const {
   return status != nullptr && (status->history_id == 0 || status->history_id == state_.witnesses.history_id);
 }
 
-TimePoint BootRegistry::GetOldestArrivalTime() const {
-  return std::ranges::min(waiting_ | std::views::values | std::views::transform(&WaitingBoot::first_time));
+std::ranges::minmax_result<TimePoint> BootRegistry::GetArrivalTimes() const {
+  return std::ranges::minmax(waiting_ | std::views::values | std::views::transform(&WaitingBoot::first_time));
 }
 
 }  // namespace kaskade

@@ -34,8 +34,8 @@ class BootRegistry {
   uint64_t GetVersion() const { return version_; }
   size_t CountRequests() const { return waiting_.size(); }
   bool HasRequest(NodeId node) const { return waiting_.contains(node); }
-  // When the oldest of the waiting processes first asked. Requires: one is waiting.
-  TimePoint GetOldestArrivalTime() const;
+  // When the oldest and the newest of the waiting processes first asked. Requires: one is waiting.
+  std::ranges::minmax_result<TimePoint> GetArrivalTimes() const;
 
   // Whether a node has just asked for a reply that only the leader sends, and that lets it boot.
   bool HasWithheldReply() const { return clock_.now < withheld_reply_expiry_; }

@@ -45,7 +45,7 @@ class MonitorImpl final : public Monitor {
         probe_(options_, clock, log_, store),
         arbiter_(FailureArbiter::Create(options_.liveness, clock, GetMap(), network, options.uses_takeovers)),
         leadership_(options_, clock, GetMap(), *arbiter_, network),
-        publisher_(options_, clock, GetState(), network),
+        publisher_(options_, clock, GetState(), *arbiter_, network),
         reports_(options_, clock, GetState()),
         status_relay_(options_, clock, GetMap(), reports_, *arbiter_, network),
         waiting_groups_(GetMap(), reports_),

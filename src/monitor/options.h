@@ -30,7 +30,12 @@ struct MonitorOptions {
 
   // Leadership.
   Duration beacon_interval = 30ms;
-  Duration leader_timeout = 150ms;  // A standby takes over after this time without a beacon.
+  // A standby takes over after this time without a beacon, plus twice the longest recent delay of one, and plus
+  // `leader_timeout_per_group` for each group, since some steps of a monitor visit all groups.
+  Duration leader_timeout = 150ms;
+  Duration leader_timeout_per_group = 4us;
+  Duration max_beacon_delay = 500ms;  // A longer delay counts as this long.
+  Duration beacon_delay_half_life = 10s;
   // A standby also takes over if the leader ignores a boot or a failure for this time.
   Duration stalled_leader_timeout = 1500ms;
   Duration store_retry_interval = 50ms;
@@ -55,13 +60,18 @@ struct MonitorOptions {
   // No monitor quorum forms beside a silent named monitor, so a leader that hears most drops it after this time.
   Duration monitor_drop_delay = 2s;
 
-  // Start. While no group serves, boots are collected into one epoch until all nodes have asked, or for this time.
+  // Start. While no group serves, boots are collected into one epoch until all nodes have asked, or none has for this
+  // time. That lasts at most this time, and as much again for each 100 nodes.
   Duration cold_start_timeout = 1s;
   Duration boot_request_expiry = 5s;     // A BootRequest that is not repeated is forgotten after this time.
   Duration duplicate_node_timeout = 5s;  // A boot is refused if the node stays up at another address for this time.
   Duration settle_time = 500ms;          // A standby assumes that the leader has delivered an epoch after this time.
   // Nodes that an epoch does not name get it one after another during this time, so that its work comes in no burst.
   Duration unaffected_publish_spread = 180ms;
+  // An update for more nodes than this goes to one node of each rack, which passes it on (journal/map-relays.md).
+  size_t max_direct_update_count = 128;
+  size_t max_relay_receiver_count = 48;
+  Duration snapshot_batch_delay = 20ms;  // In such a cluster a snapshot waits this long for more nodes of its rack.
 
   // Rule T. Without takeovers the monitor replaces every failed primary at once. Turn them off only to measure what
   // they gain (journal/takeover.md).

@@ -282,8 +282,8 @@ GroupCounts ReportTable::CountGroups() const {
     const GroupState state = GetGroupState(group);
     counts.serving += state != GroupState::kPeering ? 1 : 0;
     counts.clean += state == GroupState::kClean ? 1 : 0;
-    counts.unreported += IsReportPending(group) ? 1 : 0;
-    counts.incomplete += MayLackObjects(group) ? 1 : 0;
+    counts.unreported += state == GroupState::kPeering && IsReportPending(group) ? 1 : 0;
+    counts.incomplete += state == GroupState::kDegraded && MayLackObjects(group) ? 1 : 0;
     if (state == GroupState::kDegraded) counts.missing_objects += groups_.at(group).health.missing_count;
   }
   return counts;

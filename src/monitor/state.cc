@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/status.h"
 #include "map/ballot.h"
+#include "map/compact_delta.h"
 
 namespace kaskade {
 namespace {
@@ -55,7 +56,7 @@ struct Section {
 struct Format4Record {
   uint32_t format = 4;
   uint32_t leader_index = 0;
-  MapDelta delta;
+  CompactDelta delta;
   std::vector<LedgerChange> ledgers;
   std::vector<EpochGap> gaps;
   std::vector<Section> sections;
@@ -83,8 +84,9 @@ std::optional<EpochRecord> DecodeFormat3(std::string_view input) {
 
 std::optional<EpochRecord> DecodeFormat4(std::string_view input) {
   std::optional<Format4Record> stored = Decode<Format4Record>(input);
-  if (!stored) return std::nullopt;
-  EpochRecord record{kEpochFormat, stored->leader_index, std::move(stored->delta), std::move(stored->ledgers),
+  std::optional<MapDelta> delta = stored ? ExpandDelta(std::move(stored->delta)) : std::nullopt;
+  if (!delta) return std::nullopt;
+  EpochRecord record{kEpochFormat, stored->leader_index, *std::move(delta), std::move(stored->ledgers),
                      std::move(stored->gaps)};
   for (const Section& section : stored->sections) {
     record.witnesses = Decode<WitnessSet>(section.value);
@@ -93,27 +95,32 @@ std::optional<EpochRecord> DecodeFormat4(std::string_view input) {
   return record;
 }
 
+// `delta` stands for that of `record`.
+std::string EncodeFormat4(const EpochRecord& record, CompactDelta delta) {
+  std::vector<Section> sections;
+  if (record.witnesses) sections.push_back({SectionTag::kWitnesses, Encode(*record.witnesses)});
+  return Encode(
+      Format4Record{record.format, record.leader_index, std::move(delta), record.ledgers, record.gaps, sections});
+}
+
+// Returns the snapshot of `state` without its delta.
+EpochRecord MakeSnapshotWithoutMap(const MonitorState& state) {
+  EpochRecord snapshot{.leader_index = state.leader_index, .gaps = state.gaps};
+  for (NodeId node = 0; node < state.ledgers.size(); ++node) snapshot.ledgers.push_back({node, state.ledgers[node]});
+  if (state.HasWitnesses()) {
+    snapshot.format = kEpochFormat;
+    snapshot.witnesses = state.witnesses;
+  }
+  return snapshot;
+}
+
 }  // namespace
 
 std::string EncodeEpochRecord(const EpochRecord& record) {
-  std::string output;
-  Encoder encoder(output);
-  encoder.Write(record.format);
-  encoder.Write(record.leader_index);
-  encoder.Write(record.delta);
-  if (record.format == kEpochFormatWithoutWitnesses) {
-    std::vector<Format3LedgerChange> ledgers;
-    for (const auto& [node, ledger] : record.ledgers) ledgers.push_back({node, ledger});
-    encoder.Write(ledgers);
-    encoder.Write(record.gaps);
-    return output;
-  }
-  std::vector<Section> sections;
-  if (record.witnesses) sections.push_back({SectionTag::kWitnesses, Encode(*record.witnesses)});
-  encoder.Write(record.ledgers);
-  encoder.Write(record.gaps);
-  encoder.Write(sections);
-  return output;
+  if (record.format != kEpochFormatWithoutWitnesses) return EncodeFormat4(record, MakeCompactDelta(record.delta));
+  Format3Record old{.leader_index = record.leader_index, .delta = record.delta, .gaps = record.gaps};
+  for (const auto& [node, ledger] : record.ledgers) old.ledgers.push_back({node, ledger});
+  return Encode(old);
 }
 
 StateRecord MakeStateRecord(const EpochRecord& record) {
@@ -173,13 +180,14 @@ bool MonitorState::ApplyRecord(const EpochRecord& record) {
 }
 
 EpochRecord MonitorState::MakeSnapshot() const {
-  EpochRecord snapshot{.leader_index = leader_index, .delta = map.MakeSnapshot(), .gaps = gaps};
-  for (NodeId node = 0; node < ledgers.size(); ++node) snapshot.ledgers.push_back({node, ledgers[node]});
-  if (HasWitnesses()) {
-    snapshot.format = kEpochFormat;
-    snapshot.witnesses = witnesses;
-  }
+  EpochRecord snapshot = MakeSnapshotWithoutMap(*this);
+  snapshot.delta = map.MakeSnapshot();
   return snapshot;
+}
+
+StateRecord MonitorState::EncodeSnapshot() const {
+  if (!HasWitnesses()) return MakeStateRecord(MakeSnapshot());
+  return {0, map.epoch, EncodeFormat4(MakeSnapshotWithoutMap(*this), MakeCompactSnapshot(map))};
 }
 
 }  // namespace kaskade

@@ -111,6 +111,8 @@ struct MonitorState {
   // Applies `record` and returns true, unless it is not newer or does not follow `map.epoch`.
   bool ApplyRecord(const EpochRecord& record);
   EpochRecord MakeSnapshot() const;
+  // Like MakeStateRecord of the snapshot, but it encodes only the pages of rows that have changed.
+  StateRecord EncodeSnapshot() const;
 };
 
 }  // namespace kaskade

@@ -73,10 +73,10 @@ Status MakeWrongKeyError(KeyKind kind) {
 
 }  // namespace
 
-Result<Authenticator> Authenticator::Create(const Config& config, PeerId self) {
+Result<Authenticator> Authenticator::Create(const Config& config, PeerId self, std::optional<uint64_t> instance) {
   Authenticator result;
   result.config_ = config;
-  FillRandom(&result.instance_, sizeof(result.instance_));
+  result.instance_ = instance.value_or(GenerateRandomInteger());
   const uint64_t random_id = (result.instance_ & ~kGatewayIdBit) | (self.id & kGatewayIdBit);
   result.self_ = {self.role, IsServerRole(self.role) ? self.id : random_id};
   KASKADE_RETURN_IF_ERROR(result.ReloadKeys());

@@ -49,7 +49,8 @@ struct Handshake {
 class Authenticator {
  public:
   // Reads the keys that `self.role` needs. A client or admin gets a random ID, with the kGatewayIdBit of `self`.
-  static Result<Authenticator> Create(const Config& config, PeerId self);
+  // That ID follows from `instance`, which is random if unset.
+  static Result<Authenticator> Create(const Config& config, PeerId self, std::optional<uint64_t> instance = {});
 
   PeerId GetSelf() const { return self_; }
   uint64_t GetInstance() const { return instance_; }

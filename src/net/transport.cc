@@ -150,7 +150,7 @@ Result<std::unique_ptr<Transport>> Transport::Create(EventLoop& loop, const Conf
   RaiseDescriptorLimit();
   // Only nodes call sendfile, which has no MSG_NOSIGNAL.
   if (options.self.role == Role::kNode) std::signal(SIGPIPE, SIG_IGN);
-  Result<Authenticator> authenticator = Authenticator::Create(config, options.self);
+  Result<Authenticator> authenticator = Authenticator::Create(config, options.self, options.instance);
   KASKADE_RETURN_IF_ERROR(authenticator.status());
   NetworkInjection injection;
   if (config.injection) {

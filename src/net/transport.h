@@ -19,6 +19,8 @@ struct TransportOptions {
   size_t client_memory_bytes = size_t{512} << 20;
   // If set, it sees each message that Send gets for a client or an admin.
   std::function<void(PeerId receiver, const Message& message)> observe_reply;
+  // Random if unset. Clients with the same value are one client to the nodes, so each node must hear only one of them.
+  std::optional<uint64_t> instance;
 };
 
 // The Network of a real process: authenticated TCP connections and datagrams on an EventLoop. Use it on the loop's

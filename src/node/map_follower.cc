@@ -7,6 +7,11 @@
 #include "map/ballot.h"
 
 namespace kaskade {
+namespace {
+
+constexpr size_t kRowsPerCompaction = 64;  // Each row may decode a page of its own.
+
+}  // namespace
 
 MapFollower::MapFollower(const NodeOptions& options, const Clock& clock, Network& network,
                          std::function<void(const MapDelta&)> handle_delta, std::function<bool(GroupId)> holds_group,
@@ -41,9 +46,12 @@ void MapFollower::ExpectEpoch(Epoch epoch) {
 }
 
 void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
-  const RowFilter is_urgent = [this](const MapDelta& delta, const RowChange& change) {
-    return delta.epoch > map_.epoch && (delta.base_epoch == 0 || !map_.groups.Contains(change.group) ||
-                                        own_groups_.contains(change.group) || NamesNode(change.row, options_.id));
+  const RowFilter is_urgent = [this](const MapDelta& delta, GroupId group, const GroupRow& row) {
+    if (delta.epoch <= map_.epoch) return false;
+    if (NamesNode(row, options_.id)) return true;
+    const bool is_snapshot = delta.base_epoch == 0;
+    if (is_snapshot && map_.groups.empty()) return false;
+    return !map_.groups.Contains(group) || own_groups_.contains(group) || (is_snapshot && holds_group_(group));
   };
   for (Bytes& input = update.encoded_deltas.bytes; !input.empty();) {
     std::optional<DecodedDelta> decoded = TakeDelta(input, is_urgent);
@@ -56,7 +64,7 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
     }
     // Rule E: the new epoch would replace the lost one in this node's claims.
     if (skips_known_row_(delta)) return;
-    if (!map_.ApplyDelta(delta)) {
+    if (!decoded->ApplyTo(map_)) {
       KASKADE_COVER("node.map_gap");
       const bool was_current = fetch_deadline_ == kNever;
       ExpectEpoch(delta.epoch);
@@ -70,13 +78,26 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
     }
     RestartFetchTimer();
     handle_delta_(delta);
-    erase_if(own_groups_, [&](GroupId group) { return !map_.groups.Contains(group); });
-    for (const auto& [group, row] : delta.rows) {
-      own_groups_.erase(group);
-      if (NamesNode(row, options_.id) || holds_group_(group)) own_groups_.insert(group);
-    }
+    UpdateOwnGroups(delta);
     RetainDelta(std::move(*decoded));
+    map_.groups.CompactPages();
   }
+}
+
+void MapFollower::HandleRelayedUpdate(PeerId sender, const RelayedMapUpdate& relayed, Incarnation incarnation) {
+  if (relayed.monitor_index >= options_.monitor_count) return;
+  if (Contains(relayed.receivers, MapReceiver{options_.id, incarnation})) {
+    KASKADE_COVER("node.relayed_map_update");
+    HandleUpdate(MakeMonitorPeer(relayed.monitor_index), MapUpdate(relayed.update));
+  }
+  if (sender.role != Role::kMonitor) return;
+  std::vector<PeerId> peers;
+  for (const MapReceiver& receiver : relayed.receivers) {
+    const PeerId peer = MakeNodePeer(receiver.node);
+    const bool has_address = !map_.GetNode(receiver.node).address.empty();
+    if (receiver.node != options_.id && has_address && !network_.IsCongested(peer)) peers.push_back(peer);
+  }
+  network_.Multicast(peers, relayed);
 }
 
 void MapFollower::HandleMonitorDisconnect(uint32_t monitor_index) {
@@ -117,7 +138,7 @@ MapUpdate MapFollower::MakeUpdate(Epoch known_epoch) {
   if (!encodings.empty()) return JoinEncodedDeltas(encodings);
   if (!snapshot_) {
     ApplyAllForeignRows();
-    snapshot_ = MakeMapUpdate(map_.MakeSnapshot());
+    snapshot_ = MakeSnapshotUpdate(map_);
   }
   return *snapshot_;
 }
@@ -125,6 +146,20 @@ MapUpdate MapFollower::MakeUpdate(Epoch known_epoch) {
 void MapFollower::Subscribe(uint32_t monitor_index) {
   network_.Send(MakeMonitorPeer(monitor_index), MapSubscription{map_.epoch});
   next_subscription_times_[monitor_index] = clock_.now + options_.status_interval;
+}
+
+void MapFollower::UpdateOwnGroups(const MapDelta& delta) {
+  const RowVisitor update_group = [this](GroupId group, const GroupRow& row) {
+    if (NamesNode(row, options_.id) || holds_group_(group)) {
+      own_groups_.insert(group);
+    } else {
+      own_groups_.erase(group);
+    }
+  };
+  erase_if(own_groups_, [&](GroupId group) { return !map_.groups.Contains(group); });
+  // The first snapshot has just made the node load its stored groups, whose rows `delta` may lack.
+  if (delta.base_epoch == 0) return map_.groups.VisitRows(update_group);
+  for (const auto& [group, row] : delta.rows) update_group(group, row);
 }
 
 void MapFollower::RetainDelta(DecodedDelta&& decoded) {
@@ -153,11 +188,14 @@ void MapFollower::ApplyForeignRows(RetainedDelta& retained) {
   if (!std::exchange(retained.has_unapplied_rows, false)) return;
   KASKADE_COVER("node.foreign_rows_applied");
   Bytes input = retained.encoding;
-  TakeDelta(input, [this](const MapDelta& /*delta*/, const RowChange& change) {
-    const GroupRow* row = map_.groups.Find(change.group);
-    if (row != nullptr && change.row.version > row->version) map_.groups.SetRows({&change, 1});
+  size_t applied_count = 0;
+  TakeDelta(input, [&](const MapDelta& /*delta*/, GroupId group, const GroupRow& new_row) {
+    const GroupRow* row = map_.groups.Find(group);
+    if (row != nullptr && new_row.version > row->version) map_.groups[group] = new_row;
+    if (++applied_count % kRowsPerCompaction == 0) map_.groups.CompactPages();
     return false;
   });
+  map_.groups.CompactPages();
 }
 
 void MapFollower::ApplyAllForeignRows() {

@@ -38,6 +38,8 @@ class MapFollower {
   // From a node it takes only the epochs that directly follow its own, since that node's map may be of an abandoned
   // history (rule E6).
   void HandleUpdate(PeerId sender, MapUpdate&& update);
+  // Applies `relayed` if it is for `incarnation` of this node, and passes it on if `sender` is a monitor.
+  void HandleRelayedUpdate(PeerId sender, const RelayedMapUpdate& relayed, Incarnation incarnation);
   void HandleMonitorDisconnect(uint32_t monitor_index);
   TimePoint Poll();
 
@@ -57,6 +59,7 @@ class MapFollower {
   };
 
   void Subscribe(uint32_t monitor_index);
+  void UpdateOwnGroups(const MapDelta& delta);
   void RetainDelta(DecodedDelta&& decoded);
   void ApplyForeignRows(RetainedDelta& retained);
   void ApplyAllForeignRows();

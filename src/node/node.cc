@@ -168,6 +168,8 @@ class NodeImpl final : public Node, private ControlPlane {
     } else if (auto* update = std::get_if<MapUpdate>(&message)) {
       if (detector_ && (from_monitor || (data_service_ && sender.role == Role::kNode)))
         map_follower_.HandleUpdate(sender, std::move(*update));
+    } else if (const auto* relayed = std::get_if<RelayedMapUpdate>(&message)) {
+      if (detector_) map_follower_.HandleRelayedUpdate(sender, *relayed, incarnation_);
     } else if (const auto* boot = std::get_if<BootReply>(&message)) {
       if (!detector_ && from_monitor && boot->boot_nonce == boot_nonce_) HandleBootReply(sender, *boot);
       const bool is_diverged = boot->outcome == BootReply::Outcome::kDiverged && boot->incarnation == incarnation_;

@@ -349,6 +349,26 @@ TEST_F(NodeTest, ServesRetainedDeltasOrSnapshot) {
   EXPECT_THAT(DecodeDeltas(updates[2]), IsEmpty());
 }
 
+TEST_F(NodeTest, PassesOnRelayedUpdateOnlyFromMonitor) {
+  Boot();
+  RelayedMapUpdate relayed{.receivers = {{kSelf, kIncarnation}, {2, kIncarnation}},
+                           .update = MakeMapUpdate({.base_epoch = kBootEpoch, .epoch = kBootEpoch + 1})};
+  Deliver(MakeNodePeer(1), relayed);
+  EXPECT_EQ(node_->GetMap().epoch, kBootEpoch + 1);
+  EXPECT_THAT(TakeSent<RelayedMapUpdate>(MakeNodePeer(2)), IsEmpty());
+  Deliver(MakeMonitorPeer(0), relayed);
+  EXPECT_THAT(TakeSent<RelayedMapUpdate>(MakeNodePeer(2)), SizeIs(1));
+  EXPECT_THAT(TakeSent<RelayedMapUpdate>(MakeNodePeer(1)), IsEmpty());
+}
+
+TEST_F(NodeTest, IgnoresRelayedUpdateForOtherIncarnation) {
+  Boot();
+  Deliver(MakeNodePeer(1),
+          RelayedMapUpdate{.receivers = {{kSelf, Incarnation(kBootEpoch - 1)}},
+                           .update = MakeMapUpdate({.base_epoch = kBootEpoch, .epoch = kBootEpoch + 1})});
+  EXPECT_EQ(node_->GetMap().epoch, kBootEpoch);
+}
+
 class ForeignRowTest : public NodeTest {
  protected:
   // Changes the row of group 0 in the next epoch, and returns it.

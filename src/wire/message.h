@@ -93,7 +93,9 @@ using MessageVariant = std::variant<
     // monitor_messages.h
     StorageReport,
     // takeover_messages.h
-    PauseReport>;
+    PauseReport,
+    // map_update.h
+    RelayedMapUpdate>;
 
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.

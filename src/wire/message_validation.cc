@@ -238,6 +238,7 @@ class Validator {
 
   void CheckRules(const StoredLog& log) { RequireCounters(log.last.term, log.last.index); }
   void CheckRules(const BootReply& reply) { RequireCounters(reply.incarnation); }
+  void CheckRules(const MapReceiver& receiver) { Require(receiver.node < kMaxNodeCount, "a node ID is too large"); }
   void CheckRules(const MapSubscription& subscription) { RequireCounters(subscription.known_epoch); }
   void CheckRules(const MonitorBeacon& beacon) { RequireCounters(beacon.epoch); }
 

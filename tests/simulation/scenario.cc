@@ -452,6 +452,11 @@ Scenario DrawScenario(uint32_t seed) {
     AddSplits(fork, scenario);
   scenario.uses_batches = !scenario.upgrades_nodes && random.Fork("batches").DrawFlag(0.25);
   if (KeyedRandom fork = random.Fork("index servers"); fork.DrawFlag(0.15)) AddIndexServers(fork, scenario);
+  if (KeyedRandom fork = random.Fork("map relays"); scenario.rack_count < scenario.node_count && fork.DrawFlag(0.2)) {
+    scenario.monitor.max_direct_update_count = fork.DrawOneOf({0, 3});
+    scenario.loss_probabilities[Message(RelayedMapUpdate()).index()] = fork.DrawOneOf({0.0, 0.3});
+    scenario.delay_probabilities[Message(RelayedMapUpdate()).index()] = fork.DrawOneOf({0.0, 0.4});
+  }
   return scenario;
 }
 

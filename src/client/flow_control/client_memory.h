@@ -9,6 +9,7 @@
 #include "base/byte_budget.h"
 #include "client/object_buffer_pool.h"
 #include "kaskade/status.h"
+#include "map/row_page_cache.h"
 
 namespace kaskade {
 
@@ -41,6 +42,7 @@ class ClientMemory {
   const std::shared_ptr<ByteBudget> object_buffers;  // Of the gets that span several chunks.
   const std::shared_ptr<ByteBudget> read_ahead;      // Chunks of downloads for which no call waits yet.
   const size_t max_window_size;                      // For the replies in flight to one client: of reads; of transfers.
+  const std::shared_ptr<RowPageCache> row_pages = std::make_shared<RowPageCache>();
 
  private:
   static constexpr size_t kMaxHeadroomSize = size_t{128} << 20;

@@ -7,9 +7,13 @@
 
 namespace kaskade {
 
-// Client::Open for another identity than a native client's: kAnyGateway or an admin.
+class ConnectionPool;
+
+// Client::Open for another identity than a native client's: kAnyGateway or an admin. `pool`, if set, must have the
+// same.
 Result<std::unique_ptr<Client>> OpenClientAs(PeerId identity, const std::string& config_path,
-                                             const ClientOptions& options);
+                                             const ClientOptions& options,
+                                             std::shared_ptr<ConnectionPool> pool = nullptr);
 
 // Returns the loop of the client's thread, which runs until `client` is destroyed. A server that puts its own sockets
 // on it needs no thread switch for a request. Requires: `client` came from Client::Open.

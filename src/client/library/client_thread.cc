@@ -16,12 +16,14 @@ constexpr size_t kMinLateTaskCount = 100'000;
 }  // namespace
 
 ClientThread::ClientThread(std::unique_ptr<EventLoop> loop, std::unique_ptr<Transport> transport,
-                           const ClientCoreOptions& options)
+                           std::shared_ptr<ConnectionPool> pool, const ClientCoreOptions& options)
     : loop_(std::move(loop)),
       transport_(std::move(transport)),
-      core_(ClientCore::Create(loop_->GetClock(), *transport_, options, GenerateRandomInteger(),
-                               ClientMemory::GetForProcess())) {
-  transport_->Attach(*core_);
+      pooled_network_(pool ? std::make_unique<PooledNetwork>(*loop_, *transport_, std::move(pool)) : nullptr),
+      core_(ClientCore::Create(loop_->GetClock(),
+                               pooled_network_ ? static_cast<Network&>(*pooled_network_) : *transport_, options,
+                               GenerateRandomInteger(), ClientMemory::GetForProcess())) {
+  pooled_network_ ? pooled_network_->Attach(*core_) : transport_->Attach(*core_);
   loop_->AddPoller([this] {
     WaitForNextBatch();
     return kNever;
@@ -30,8 +32,9 @@ ClientThread::ClientThread(std::unique_ptr<EventLoop> loop, std::unique_ptr<Tran
 
 Result<std::shared_ptr<ClientThread>> ClientThread::Start(std::unique_ptr<EventLoop> loop,
                                                           std::unique_ptr<Transport> transport,
+                                                          std::shared_ptr<ConnectionPool> pool,
                                                           const ClientCoreOptions& options) {
-  std::shared_ptr<ClientThread> self(new ClientThread(std::move(loop), std::move(transport), options));
+  std::shared_ptr<ClientThread> self(new ClientThread(std::move(loop), std::move(transport), std::move(pool), options));
   std::optional<std::thread> thread = StartBackgroundThread([self] { self->RunThread(); });
   if (!thread)
     return Status(StatusCode::kIoError, "cannot start the client's thread: a limit on threads or memory is reached");
@@ -85,6 +88,7 @@ void ClientThread::RunThread() {
   ::pthread_setname_np(::pthread_self(), "kaskade-client");
   loop_->Run();
   core_.reset();
+  pooled_network_.reset();
   transport_.reset();
   loop_.reset();
 

@@ -12,7 +12,7 @@
 
 #include "client/client_core.h"
 #include "client/library/batch_pacer.h"
-#include "net/transport.h"
+#include "net/connection_pool.h"
 
 namespace kaskade {
 
@@ -23,9 +23,10 @@ class ClientThread {
   // Its argument is null once Close has begun.
   using Task = std::function<void(ClientCore*)>;
 
-  // Fails with kIoError if the process may start no thread.
+  // Fails with kIoError if the process may start no thread. `pool` may be null.
   static Result<std::shared_ptr<ClientThread>> Start(std::unique_ptr<EventLoop> loop,
                                                      std::unique_ptr<Transport> transport,
+                                                     std::shared_ptr<ConnectionPool> pool,
                                                      const ClientCoreOptions& options);
 
   // Requires: Close has not begun, or the caller is a task that has received a core.
@@ -57,7 +58,8 @@ class ClientThread {
  private:
   enum class State : uint8_t { kOpen, kClosing, kClosed };
 
-  ClientThread(std::unique_ptr<EventLoop> loop, std::unique_ptr<Transport> transport, const ClientCoreOptions& options);
+  ClientThread(std::unique_ptr<EventLoop> loop, std::unique_ptr<Transport> transport,
+               std::shared_ptr<ConnectionPool> pool, const ClientCoreOptions& options);
 
   // Runs after the output of a batch is written.
   void WaitForNextBatch();
@@ -70,6 +72,7 @@ class ClientThread {
   // Only the thread uses this block.
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Transport> transport_;
+  std::unique_ptr<PooledNetwork> pooled_network_;  // Null without a pool.
   std::unique_ptr<ClientCore> core_;
   BatchPacer pacer_;
   TimePoint batch_start_time_;

@@ -239,7 +239,7 @@ Result<std::unique_ptr<Client>> Client::Open(const std::string& config_path, con
 }
 
 Result<std::unique_ptr<Client>> OpenClientAs(PeerId identity, const std::string& config_path,
-                                             const ClientOptions& options) {
+                                             const ClientOptions& options, std::shared_ptr<ConnectionPool> pool) {
   if (options.timeout <= 0ms || options.timeout > 24h) {
     return MakeError(StatusCode::kInvalidArgument, "timeout is {} ms; it must be positive and at most 24 hours",
                      options.timeout.count());
@@ -254,7 +254,7 @@ Result<std::unique_ptr<Client>> OpenClientAs(PeerId identity, const std::string&
                                        .monitor_count = static_cast<uint32_t>(config->monitors.size()),
                                        .index_server_count = static_cast<uint32_t>(config->index_servers.size()),
                                        .forwards_uploads = config->forward_uploads && identity.role == Role::kClient};
-  auto thread = ClientThread::Start(*std::move(loop), *std::move(transport), core_options);
+  auto thread = ClientThread::Start(*std::move(loop), *std::move(transport), std::move(pool), core_options);
   if (!thread.ok()) return thread.status();
   const bool is_native = identity.role == Role::kClient && !IsGateway(identity);
   auto client = std::make_unique<ThreadedClient>(

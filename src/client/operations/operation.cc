@@ -4,13 +4,16 @@
 
 #include "base/instrumentation.h"
 #include "client/client_context.h"
+#include "wire/pool_tag.h"
 
 namespace kaskade {
 
 constexpr uint64_t kGroupTagBit = uint64_t{1} << 63;
 
 uint64_t ClientOperation::CreateTag() {
-  return ((++context_.last_tag_serial_ << ClientContext::kSlotBits) & ~kGroupTagBit) | slot_;
+  constexpr uint64_t kMaxSerial = (uint64_t{1} << (kPoolTagShift - ClientContext::kSlotBits)) - 1;
+  context_.last_tag_serial_ = (context_.last_tag_serial_ % kMaxSerial) + 1;
+  return (context_.last_tag_serial_ << ClientContext::kSlotBits) | slot_;
 }
 
 uint64_t ClientOperation::MakeGroupTag(GroupId group) const {

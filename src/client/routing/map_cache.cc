@@ -25,13 +25,14 @@ Epoch FindAddedEpoch(const GroupRow& row, const GroupRow& other) {
 }  // namespace
 
 MapCache::MapCache(const Clock& clock, Network& network, const ClientCoreOptions& options, ClusterMap& map,
-                   NodeHealth& health, ClientRandom& random)
+                   NodeHealth& health, ClientRandom& random, std::shared_ptr<RowPageCache> page_cache)
     : clock_(clock),
       network_(network),
       options_(options),
-      map_(map),
+      mutable_map_(map),
       health_(health),
       random_(random),
+      page_cache_(std::move(page_cache)),
       monitors_(options.monitor_count, {.next_request_time = clock.now + kSnapshotHedgeDelay}) {
   monitors_[random.DrawIndex(monitors_.size())].next_request_time = clock.now;
 }
@@ -54,8 +55,10 @@ Status MapCache::GetBootstrapStatus(bool is_expired) const {
 
 void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
   const size_t group_count = map_.groups.GetCount();
-  for (MapDelta& delta : DecodeDeltas(update)) {
-    ApplyDelta(delta, delta.base_epoch == 0 && sender == asked_monitor_);
+  if (map_.epoch == 0) {
+    LoadFirstMap(update.encoded_deltas.bytes);
+  } else {
+    for (MapDelta& delta : DecodeDeltas(update)) ApplyDelta(delta, delta.base_epoch == 0 && sender == asked_monitor_);
   }
   has_group_set_changed_ |= group_count != 0 && group_count != map_.groups.GetCount();
   if (sender.role == Role::kMonitor) monitor_reply_time_ = clock_.now;
@@ -65,6 +68,11 @@ void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
                             .accepted = true,
                             .cause = fmt::format("monitor {}: the groups are not placed yet", sender.id)};
   }
+}
+
+void MapCache::LoadFirstMap(Bytes encoding) {
+  std::optional<DecodedDelta> decoded = TakeDelta(encoding, [](auto&&...) { return false; });
+  if (decoded && decoded->ApplyTo(mutable_map_)) HandleAppliedDelta(decoded->delta);
 }
 
 bool MapCache::UndoesSplit(const MapDelta& snapshot) const {
@@ -77,11 +85,11 @@ bool MapCache::UndoesSplit(const MapDelta& snapshot) const {
 void MapCache::ApplyDelta(MapDelta& delta, bool is_correction) {
   if (is_correction && delta.epoch != 0 && UndoesSplit(delta)) {
     KASKADE_COVER("client_undoes_abandoned_split");
-    map_.groups = {};
+    mutable_map_.groups = {};
     unconfirmed_epochs_.clear();
     has_group_set_changed_ = true;
   }
-  if (is_correction && delta.epoch != 0 && IsValidDelta(map_, delta)) map_.epoch = 0;
+  if (is_correction && delta.epoch != 0 && IsValidDelta(map_, delta)) mutable_map_.epoch = 0;
   if (delta.epoch <= map_.epoch || (delta.base_epoch != 0 && delta.base_epoch != map_.epoch)) return;
   for (RowChange& change : delta.rows) {
     if (!map_.groups.Contains(change.group)) continue;
@@ -93,9 +101,14 @@ void MapCache::ApplyDelta(MapDelta& delta, bool is_correction) {
   }
   RecordRenewedGroups(delta);
   const size_t node_count = map_.nodes.size();
-  if (!map_.ApplyDelta(delta)) return;
+  if (!mutable_map_.ApplyDelta(delta)) return;
   // Pending requests may still name the nodes of a lost epoch.
-  map_.nodes.resize(std::max(node_count, map_.nodes.size()));
+  mutable_map_.nodes.resize(std::max(node_count, map_.nodes.size()));
+  HandleAppliedDelta(delta);
+}
+
+void MapCache::HandleAppliedDelta(const MapDelta& delta) {
+  mutable_map_.groups.SetPageCache(page_cache_);
   changed_ = true;
   for (const NodeChange& change : delta.nodes) {
     if (!change.record.up) health_.EndSuspicion(change.node);
@@ -122,9 +135,9 @@ void MapCache::RecordRenewedGroups(const MapDelta& delta) {
   }
   if (has_come_up.empty()) return;
   const auto is_renewed = [&](Member voter) { return voter.node < has_come_up.size() && has_come_up[voter.node]; };
-  for (const GroupId group : map_.groups.GetIds()) {
-    if (std::ranges::any_of(map_.groups[group].voters, is_renewed)) renewed_groups_.push_back(group);
-  }
+  map_.groups.VisitRows([&](GroupId group, const GroupRow& row) {
+    if (std::ranges::any_of(row.voters, is_renewed)) renewed_groups_.push_back(group);
+  });
 }
 
 std::vector<GroupId> MapCache::TakeRenewedGroups() {
@@ -151,9 +164,7 @@ void MapCache::LearnRow(GroupId group, const GroupRow& row) {
   if (!map_.groups.Contains(group) || !AddsToRow(map_.groups[group], row)) return;
   KASKADE_COVER("client_learns_row_from_reply");
   if (const Epoch epoch = FindAddedEpoch(map_.groups[group], row); epoch != 0) unconfirmed_epochs_[group] = epoch;
-  RowChange merged{group, map_.groups[group]};
-  MergeRow(merged.row, row);
-  map_.groups.SetRows({&merged, 1});
+  MergeRow(mutable_map_.groups[group], row);
   changed_ = true;
 }
 
@@ -189,6 +200,7 @@ void MapCache::AskMonitor() {
 }
 
 TimePoint MapCache::Poll() {
+  if (page_cache_) mutable_map_.groups.CompactPages();
   if (HasMap()) return kNever;
   TimePoint next_time = kNever;
   for (uint32_t index = 0; index < monitors_.size(); ++index) {

@@ -19,9 +19,10 @@ namespace kaskade {
 // be of a lost epoch; a monitor that is asked about that epoch answers with a snapshot, which replaces it.
 class MapCache {
  public:
-  // Writes to `map`, which must start empty.
+  // Writes to `map`, which must start empty. It shares decoded rows through `page_cache`, unless that is null. Each
+  // Poll invalidates the references to rows.
   MapCache(const Clock& clock, Network& network, const ClientCoreOptions& options, ClusterMap& map, NodeHealth& health,
-           ClientRandom& random);
+           ClientRandom& random, std::shared_ptr<RowPageCache> page_cache = nullptr);
 
   bool HasMap() const { return !map_.groups.empty(); }
 
@@ -68,6 +69,9 @@ class MapCache {
     std::string cause;  // Why it has sent no map; empty while it is silent.
   };
 
+  // Decodes no row, which a short-lived client needs few of.
+  void LoadFirstMap(Bytes encoding);
+  void HandleAppliedDelta(const MapDelta& delta);
   // With `is_correction`, `delta` is a snapshot that replaces even a newer map and newer rows.
   void ApplyDelta(MapDelta& delta, bool is_correction);
   // Whether the valid `snapshot` of the asked monitor lacks a split that the map had when it was asked.
@@ -79,9 +83,11 @@ class MapCache {
   const Clock& clock_;
   Network& network_;
   const ClientCoreOptions& options_;
-  ClusterMap& map_;
+  ClusterMap& mutable_map_;
+  const ClusterMap& map_ = mutable_map_;
   NodeHealth& health_;
   ClientRandom& random_;
+  const std::shared_ptr<RowPageCache> page_cache_;
 
   std::vector<MonitorState> monitors_;
   std::map<GroupId, Epoch> unconfirmed_epochs_;  // Of the rows that have a version or a term which no map has shown.

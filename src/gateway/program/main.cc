@@ -75,6 +75,9 @@ void AddServeCommand(CommandLine& command_line) {
       .add_option("--threads", options->thread_count,
                   "Threads that serve requests (default: one for each core, at most 16)")
       ->check(CLI::Range(1, 256));
+  command.add_option("--max-node-connections", options->max_node_connection_count,
+                     "The threads share their connections to nodes if they would need more than this (default: "
+                     "16384, at most half of the descriptor limit)");
   command
       .add_option_function<size_t>(
           "--memory-budget-mib", [options](size_t size) { options->memory_budget_size = size << 20; },

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <set>
 
 #include "base/status.h"
@@ -44,10 +45,12 @@ bool IsInLaterHandoff(const ClusterView& view, GroupId group, std::optional<Epoc
 // A put needs space on the primary and on one other voter.
 size_t CountFullGroups(const ClusterView& view) {
   const ClusterMap& map = view.GetMap();
-  const auto is_full = [&](Member member) {
-    const NodeStatus* status = view.reports.FindStatus(member.node);
-    return map.IsLive(member) && status != nullptr && status->space != SpaceState::kNormal;
+  const auto is_node_full = [&](NodeId node) {
+    const NodeStatus* status = view.reports.FindStatus(node);
+    return status != nullptr && status->space != SpaceState::kNormal;
   };
+  if (std::ranges::none_of(std::views::iota(NodeId{0}, static_cast<NodeId>(map.nodes.size())), is_node_full)) return 0;
+  const auto is_full = [&](Member member) { return map.IsLive(member) && is_node_full(member.node); };
   return std::ranges::count_if(map.groups, [&](const GroupRow& row) {
     const auto has_space = [&](Member voter) { return map.IsLive(voter) && !is_full(voter); };
     // Rule K: its credit for records is about to end, and no other node will replace it.
@@ -247,9 +250,8 @@ bool MayBeIsolated(const ClusterView& view) {
          (AssessMapStore(view).state != MapStoreState::kOk || AreMostNodesUnheard(view) || IsAnyNodeSilent(view));
 }
 
-ClusterHealth SummarizeHealth(const ClusterView& view) {
+ClusterHealth SummarizeHealth(const ClusterView& view, const GroupCounts& counts) {
   const ClusterMap& map = view.GetMap();
-  const GroupCounts counts = view.reports.CountGroups();
   ClusterHealth health{.leader_index = view.options.index,
                        .epoch = map.epoch,
                        .group_count = counts.total,
@@ -272,9 +274,11 @@ ClusterHealth SummarizeHealth(const ClusterView& view) {
 
 json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epoch) {
   const ClusterMap& map = view.GetMap();
-  ClusterHealth health = SummarizeHealth(view);
+  const GroupCounts counts = view.reports.CountGroups();
+  ClusterHealth health = SummarizeHealth(view, counts);
   std::vector<GroupId> first_unavailable_groups;
   for (const GroupId group : map.groups.GetIds()) {
+    if (health.serving_group_count == counts.total) break;
     if (view.reports.GetGroupState(group) != GroupState::kPeering) continue;
     if (IsInLaterHandoff(view, group, confirmed_epoch)) {
       ++health.serving_group_count;
@@ -321,10 +325,11 @@ json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epo
     monitors.push_back({{"index", index}, {"up", view.leadership.IsAlive(index)}});
   }
   result["first_unavailable_groups"] = first_unavailable_groups;
-  result["incomplete_group_count"] = view.reports.CountGroups().incomplete;
+  result["incomplete_group_count"] = counts.incomplete;
   json& incomplete = result["first_incomplete_groups"] = json::array();
   for (const GroupId group : map.groups.GetIds()) {
-    if (incomplete.size() < kMaxListedIds && view.reports.MayLackObjects(group)) incomplete.push_back(group);
+    if (incomplete.size() == std::min(counts.incomplete, kMaxListedIds)) break;
+    if (view.reports.MayLackObjects(group)) incomplete.push_back(group);
   }
   json& risks = result["single_points_of_failure"] = json::array();
   for (const DomainRisk& risk : ListDomainRisks(map)) {

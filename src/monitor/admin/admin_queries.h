@@ -38,7 +38,10 @@ MapStoreHealth AssessMapStore(const ClusterView& view);
 // Whether a monitor that this one does not hear may lead with a better view: this one lacks etcd, most nodes, or
 // a node that is up.
 bool MayBeIsolated(const ClusterView& view);
-ClusterHealth SummarizeHealth(const ClusterView& view);
+ClusterHealth SummarizeHealth(const ClusterView& view, const GroupCounts& counts);
+inline ClusterHealth SummarizeHealth(const ClusterView& view) {
+  return SummarizeHealth(view, view.reports.CountGroups());
+}
 // The caller has waited for the nodes' reports on `confirmed_epoch`, if that is set. They cannot cover a later handoff,
 // so its group counts as degraded until the new primary reports.
 nlohmann::json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epoch);

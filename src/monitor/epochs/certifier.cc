@@ -265,8 +265,7 @@ void Certifier::UpdateIdleAcceptors() {
 }
 
 WitnessRequest Certifier::MakeSnapshotRequest(Epoch replaced_epoch) const {
-  return {
-      kStore, state_.witnesses.history_id, state_.map.epoch, {MakeStateRecord(state_.MakeSnapshot())}, replaced_epoch};
+  return {kStore, state_.witnesses.history_id, state_.map.epoch, {state_.EncodeSnapshot()}, replaced_epoch};
 }
 
 }  // namespace kaskade

@@ -273,7 +273,7 @@ TimePoint EpochLog::Lead() {
 
 void EpochLog::RepairStore() {
   if (!CanAppend()) return;
-  AppendRecord(store_head_, MakeStateRecord(state_.MakeSnapshot()), [this](const Status& status) {
+  AppendRecord(store_head_, state_.EncodeSnapshot(), [this](const Status& status) {
     if (!status.ok()) return;
     KASKADE_COVER("monitor: store repaired");
     spdlog::warn("the map store has been repaired with epoch {}", store_head_);
@@ -400,7 +400,7 @@ Status EpochLog::HandleStoredRecords(Epoch known_epoch, const EpochRange& range)
 void EpochLog::CompactStore() {
   if (is_compacting_ || uncompacted_count_ < options_.retained_epoch_count) return;
   is_compacting_ = true;
-  store_.Compact({state_.map.epoch, EncodeEpochRecord(state_.MakeSnapshot())}, [this](const Status& status) {
+  store_.Compact({state_.map.epoch, state_.EncodeSnapshot().value}, [this](const Status& status) {
     is_compacting_ = false;
     if (status.ok()) uncompacted_count_ = 0;
   });

@@ -12,6 +12,12 @@
 #include "monitor/placement/target_policy.h"
 
 namespace kaskade {
+namespace {
+
+constexpr size_t kMaxPromptBootCount = 100;
+constexpr size_t kNodesPerColdStartTimeout = 100;
+
+}  // namespace
 
 EpochPlanner::EpochPlanner(const MonitorOptions& options, const Clock& clock, const EpochLog& log,
                            const ReportTable& reports, const FailureArbiter& arbiter, const SequenceTable& sequences,
@@ -99,9 +105,18 @@ bool EpochPlanner::IsColdStart() const {
   return true;
 }
 
+// The nodes of an early epoch would only report the others as failed, and peer again with each later one.
+TimePoint EpochPlanner::GetCollectionDeadline() const {
+  const auto [oldest_time, newest_time] = boots_.GetArrivalTimes();
+  const auto timeout_count = static_cast<int>(state_.map.nodes.size() / kNodesPerColdStartTimeout);
+  return std::min(newest_time, oldest_time + options_.cold_start_timeout * timeout_count) + options_.cold_start_timeout;
+}
+
 void EpochPlanner::EvaluateBoots(bool is_leader) {
+  // Each evaluation visits all requests, so with many of them not every new one causes an evaluation.
+  const bool reacts_at_once = boots_.CountRequests() <= kMaxPromptBootCount;
   const bool have_requests_changed = std::exchange(evaluated_boot_version_, boots_.GetVersion()) != boots_.GetVersion();
-  if (!have_requests_changed && clock_.now < next_evaluation_time_) return;
+  if (!(have_requests_changed && reacts_at_once) && clock_.now < next_evaluation_time_) return;
   next_evaluation_time_ = clock_.now + options_.boot_epoch_interval;
   admitted_boots_ = boots_.EvaluateRequests(is_leader);
   is_cold_start_ = !admitted_boots_.empty() && IsColdStart();
@@ -111,7 +126,7 @@ void EpochPlanner::EvaluateBoots(bool is_leader) {
   } else {
     is_collecting_boots_ = is_cold_start_ &&
                            !(HaveAllNodesAsked() && admitted_boots_.size() == boots_.CountRequests()) &&
-                           clock_.now < boots_.GetOldestArrivalTime() + options_.cold_start_timeout;
+                           clock_.now < GetCollectionDeadline();
   }
 }
 

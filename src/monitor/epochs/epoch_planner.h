@@ -56,6 +56,8 @@ class EpochPlanner {
   };
 
   bool IsColdStart() const;
+  // Until when a cold start waits for more boots.
+  TimePoint GetCollectionDeadline() const;
   bool HaveAllNodesAsked() const;
   void PlanBackgroundChanges(EpochBuilder& builder);
   // Returns whether the targets are balanced, so that it has changed none.

@@ -21,16 +21,30 @@ Leadership::Leadership(const MonitorOptions& options, const Clock& clock, const 
 
 void Leadership::HandleBeacon(uint64_t index, const MonitorBeacon& beacon) {
   if (index >= peers_.size() || index == options_.index) return;
-  peers_[index] = {clock_.now + options_.leader_timeout, beacon.can_lead, beacon.epoch};
+  // A gap beyond `max_lag` was a partition or a suspension, and says nothing about load.
+  if (const TimePoint previous_time = peers_[index].beacon_time;
+      previous_time != kNever && clock_.now - previous_time <= options_.liveness.max_lag) {
+    beacon_delay_.Record(std::min(clock_.now - previous_time - options_.beacon_interval, options_.max_beacon_delay),
+                         clock_.now);
+  }
+  peers_[index] = {clock_.now + ComputeLeaderTimeout(), beacon.can_lead, beacon.epoch, clock_.now};
+}
+
+Duration Leadership::ComputeLeaderTimeout() const {
+  const size_t group_count = map_.groups.empty() ? options_.group_count : map_.groups.GetCount();
+  return options_.leader_timeout + options_.leader_timeout_per_group * static_cast<int64_t>(group_count) +
+         2 * beacon_delay_.GetValue(clock_.now);
 }
 
 void Leadership::HandleRelayedBeacon(NodeId relay_node, const RelayedBeacon& beacon) {
   if (beacon.monitor_index >= relays_.size()) return;
-  relays_[beacon.monitor_index] = {relay_node, clock_.now + options_.leader_timeout, beacon.can_lead};
+  relays_[beacon.monitor_index] = {relay_node, clock_.now + ComputeLeaderTimeout(), beacon.can_lead};
 }
 
 void Leadership::HandleDisconnect(uint64_t index) {
-  if (index < peers_.size() && index != options_.index) peers_[index].expiry = clock_.now;
+  if (index >= peers_.size() || index == options_.index) return;
+  peers_[index].expiry = clock_.now;
+  peers_[index].beacon_time = kNever;
 }
 
 void Leadership::HandleRivalCommit(uint32_t index, std::strong_ordering heard_nodes) {

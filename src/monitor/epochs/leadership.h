@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "liveness/failure_arbiter.h"
+#include "liveness/lag_meter.h"
 #include "monitor/options.h"
 #include "wire/network.h"
 
@@ -51,6 +52,7 @@ class Leadership {
     TimePoint expiry;
     bool can_lead = true;
     Epoch epoch = 0;
+    TimePoint beacon_time = kNever;  // Of the latest on the open connection.
   };
 
   // The latest RelayedBeacon of a monitor. After `expiry`, `node` is the relay that was last tried.
@@ -60,6 +62,7 @@ class Leadership {
     bool can_lead = false;
   };
 
+  Duration ComputeLeaderTimeout() const;
   bool CanLead(uint32_t index) const { return IsAlive(index) && peers_[index].can_lead; }
   // Like CanLead, but a relayed beacon counts too.
   bool IsCandidate(uint32_t index) const;
@@ -75,6 +78,7 @@ class Leadership {
   std::vector<Peer> peers_;    // Has this monitor too.
   std::vector<Relay> relays_;  // By monitor.
   TimePoint next_beacon_time_;
+  DecayingMaximum beacon_delay_{options_.beacon_delay_half_life};  // Of any peer; this monitor may have caused it.
   std::optional<uint32_t> rival_;
   Duration yield_timeout_{};
   TimePoint yield_deadline_;

@@ -1,6 +1,7 @@
 #include "monitor/epochs/map_publisher.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/instrumentation.h"
 #include "base/log.h"
@@ -18,11 +19,22 @@ constexpr Duration kLargeUpdateTransferTime = 1s;
 
 size_t CountRows(const MapDelta& delta) { return delta.rows.size() + delta.nodes.size(); }
 
+// Returns for each node whether `delta` changes its record, or a row that names it.
+std::vector<bool> MarkAffectedNodes(const MapDelta& delta, size_t node_count) {
+  std::vector<bool> is_affected(node_count, delta.base_epoch == 0);
+  if (delta.base_epoch == 0) return is_affected;
+  for (const NodeChange& change : delta.nodes) is_affected[change.node] = true;
+  for (const RowChange& change : delta.rows) {
+    for (const NodeId node : ListMemberNodes(change.row)) is_affected[node] = true;
+  }
+  return is_affected;
+}
+
 }  // namespace
 
 MapPublisher::MapPublisher(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
-                           Network& network)
-    : options_(options), clock_(clock), state_(state), network_(network) {}
+                           const FailureArbiter& arbiter, Network& network)
+    : options_(options), clock_(clock), state_(state), arbiter_(arbiter), network_(network) {}
 
 void MapPublisher::HandleSubscription(PeerId peer, Epoch known_epoch) {
   if (peer.role == Role::kNode && state_.IsSkipped(known_epoch)) return HandleDisconnect(peer);
@@ -30,7 +42,10 @@ void MapPublisher::HandleSubscription(PeerId peer, Epoch known_epoch) {
   subscriber.is_one_shot = false;
   if (known_epoch == subscriber.large_update_base && clock_.now < subscriber.large_update_expiry) return;
   subscriber.sent_epoch = known_epoch;
-  if (known_epoch < map_.epoch) ScheduleUpdate(peer, subscriber, clock_.now);
+  if (known_epoch >= map_.epoch) return;
+  const bool awaits_batch = peer.role == Role::kNode && UsesRelays(map_.nodes.size()) && !FindFirstDelta(known_epoch);
+  ScheduleUpdate(peer, subscriber, clock_.now + (awaits_batch ? options_.snapshot_batch_delay : Duration()),
+                 awaits_batch);
 }
 
 void MapPublisher::HandleRequest(PeerId peer, Epoch known_epoch) {
@@ -53,18 +68,20 @@ void MapPublisher::HandleDelta(const MapDelta& delta) {
     });
   }
   const Epoch settled_epoch = GetSettledEpoch();
-  std::set<uint64_t> affected_nodes;
-  for (const NodeChange& change : delta.nodes) affected_nodes.insert(change.node);
-  for (const RowChange& change : delta.rows) {
-    for (const NodeId node : ListMemberNodes(change.row)) affected_nodes.insert(node);
-  }
+  if (!delta.nodes.empty()) IndexRacks();
+  const std::vector<bool> is_affected = MarkAffectedNodes(delta, map_.nodes.size());
+  const bool relays_to_affected = UsesRelays(std::ranges::count(is_affected, true));
   for (auto& [peer, subscriber] : subscribers_) {
-    if (peer.role != Role::kNode || (is_leader_ && affected_nodes.contains(peer.id))) {
+    const bool is_in_map = peer.id < map_.nodes.size();
+    if (peer.role != Role::kNode) {
       ScheduleUpdate(peer, subscriber, clock_.now);
+    } else if (is_leader_ && is_in_map && is_affected[peer.id]) {
+      ScheduleUpdate(peer, subscriber, clock_.now, relays_to_affected);
     } else if (is_leader_) {
-      ScheduleUpdate(peer, subscriber,
-                     clock_.now + options_.unaffected_publish_spread *
-                                      static_cast<int>(peer.id % kSpreadStepCount + 1) / kSpreadStepCount);
+      const bool is_relayed = is_in_map && UsesRelays(map_.nodes.size());
+      const auto step = static_cast<int>((is_relayed ? rack_indexes_[peer.id] : peer.id) % kSpreadStepCount + 1);
+      ScheduleUpdate(peer, subscriber, clock_.now + options_.unaffected_publish_spread * step / kSpreadStepCount,
+                     is_relayed);
     } else if (subscriber.due_time == kNever) {
       subscriber.sent_epoch = std::max(subscriber.sent_epoch, settled_epoch);
     }
@@ -80,46 +97,38 @@ void MapPublisher::SetLeader(bool is_leader) {
   for (auto& [peer, subscriber] : subscribers_) {
     if (peer.role != Role::kNode || subscriber.due_time != kNever) continue;
     subscriber.sent_epoch = std::max(subscriber.sent_epoch, settled_epoch);
-    if (subscriber.sent_epoch < map_.epoch) ScheduleUpdate(peer, subscriber, clock_.now);
+    if (subscriber.sent_epoch < map_.epoch) ScheduleUpdate(peer, subscriber, clock_.now, UsesRelays(map_.nodes.size()));
   }
 }
 
-std::map<PeerId, MapPublisher::Subscriber>::iterator MapPublisher::TakeDueSubscriber() {
+std::optional<PeerId> MapPublisher::TakeDueSubscriber() {
   while (!queue_.empty() && queue_.begin()->first <= clock_.now) {
     const auto [due_time, peer] = queue_.extract(queue_.begin()).value();
     const auto found = subscribers_.find(peer);
-    if (found != subscribers_.end() && found->second.due_time == due_time) return found;
+    if (found == subscribers_.end() || found->second.due_time != due_time) continue;
+    found->second.due_time = kNever;
+    if (found->second.sent_epoch >= map_.epoch) continue;
+    if (!network_.IsCongested(peer)) return peer;
+    ScheduleUpdate(peer, found->second, clock_.now + options_.beacon_interval);
   }
-  return subscribers_.end();
+  return std::nullopt;
 }
 
 TimePoint MapPublisher::Poll() {
   std::map<Epoch, std::vector<PeerId>> peers_by_epoch;
   size_t peer_count = 0;
-  size_t row_count = 0;
-  while (peer_count < kMaxPeersPerPoll && row_count < kMaxRowsPerPoll) {
-    const auto found = TakeDueSubscriber();
-    if (found == subscribers_.end()) break;
-    const PeerId peer = found->first;
-    Subscriber& subscriber = found->second;
-    subscriber.due_time = kNever;
-    if (subscriber.sent_epoch >= map_.epoch) continue;
-    if (network_.IsCongested(peer)) {
-      ScheduleUpdate(peer, subscriber, clock_.now + options_.beacon_interval);
-      continue;
+  for (size_t row_count = 0; peer_count < kMaxPeersPerPoll && row_count < kMaxRowsPerPoll; ++peer_count) {
+    const std::optional<PeerId> peer = TakeDueSubscriber();
+    if (!peer) break;
+    if (std::vector<MapReceiver> receivers = ListReceivers(*peer); receivers.size() > 1) {
+      row_count += SendRelayedUpdate(std::move(receivers));
+    } else {
+      const Epoch known_epoch = MarkSent(*peer);
+      row_count += CountUpdateRows(known_epoch);
+      peers_by_epoch[known_epoch].push_back(*peer);
     }
-    const size_t update_rows = CountUpdateRows(subscriber.sent_epoch);
-    if (update_rows >= kLargeUpdateRows) {
-      subscriber.large_update_base = subscriber.sent_epoch;
-      subscriber.large_update_expiry = clock_.now + kLargeUpdateTransferTime;
-    }
-    ++peer_count;
-    row_count += update_rows;
-    peers_by_epoch[subscriber.sent_epoch].push_back(peer);
-    subscriber.sent_epoch = map_.epoch;
-    if (subscriber.is_one_shot) subscribers_.erase(found);
   }
-  for (const auto& [known_epoch, peers] : peers_by_epoch) SendUpdate(known_epoch, peers);
+  for (const auto& [known_epoch, peers] : peers_by_epoch) network_.Multicast(peers, MakeUpdate(known_epoch));
   if (peer_count > 0) {
     spdlog::debug("sending epoch {} to {} peers, {} us after its commit", map_.epoch, peer_count,
                   ToMicroseconds(clock_.now - deltas_.back().time));
@@ -127,10 +136,74 @@ TimePoint MapPublisher::Poll() {
   return queue_.empty() ? kNever : std::max(queue_.begin()->first, clock_.now);
 }
 
-void MapPublisher::ScheduleUpdate(PeerId peer, Subscriber& subscriber, TimePoint time) {
+void MapPublisher::ScheduleUpdate(PeerId peer, Subscriber& subscriber, TimePoint time, bool may_be_relayed) {
+  subscriber.may_be_relayed = may_be_relayed && (subscriber.may_be_relayed || subscriber.due_time == kNever);
   if (time >= subscriber.due_time) return;
   subscriber.due_time = time;
   queue_.emplace(time, peer);
+}
+
+std::vector<MapReceiver> MapPublisher::ListReceivers(PeerId peer) const {
+  const Subscriber& first = subscribers_.at(peer);
+  const auto first_node = static_cast<NodeId>(peer.id);
+  if (!first.may_be_relayed || !map_.GetNode(first_node).up) return {};
+  const bool needs_snapshot = !FindFirstDelta(first.sent_epoch);
+  std::vector<MapReceiver> receivers = {{first_node, map_.nodes[first_node].incarnation}};
+  for (const NodeId node : rack_nodes_[rack_indexes_[first_node]]) {
+    const auto found = subscribers_.find(MakeNodePeer(node));
+    if (found == subscribers_.end() || !map_.nodes[node].up) continue;
+    const Subscriber& other = found->second;
+    if (other.due_time == kNever || !other.may_be_relayed || other.sent_epoch >= map_.epoch ||
+        needs_snapshot == FindFirstDelta(other.sent_epoch).has_value()) {
+      continue;
+    }
+    receivers.push_back({node, map_.nodes[node].incarnation});
+    if (receivers.size() >= options_.max_relay_receiver_count) break;
+  }
+  return receivers;
+}
+
+Epoch MapPublisher::MarkSent(PeerId peer) {
+  Subscriber& subscriber = subscribers_.at(peer);
+  const Epoch known_epoch = std::exchange(subscriber.sent_epoch, map_.epoch);
+  subscriber.due_time = kNever;
+  if (CountUpdateRows(known_epoch) >= kLargeUpdateRows) {
+    subscriber.large_update_base = known_epoch;
+    subscriber.large_update_expiry = clock_.now + kLargeUpdateTransferTime;
+  }
+  if (subscriber.is_one_shot) subscribers_.erase(peer);
+  return known_epoch;
+}
+
+size_t MapPublisher::SendRelayedUpdate(std::vector<MapReceiver> receivers) {
+  KASKADE_COVER("monitor: map update relayed");
+  Epoch known_epoch = map_.epoch;
+  for (const MapReceiver& receiver : receivers)
+    known_epoch = std::min(known_epoch, MarkSent(MakeNodePeer(receiver.node)));
+  // The same node is usually chosen, so its connections are open. Witnesses tend to have the lowest IDs.
+  const auto rank_relay = [&](const MapReceiver& receiver) {
+    return std::tuple(!network_.IsCongested(MakeNodePeer(receiver.node)), arbiter_.IsHeard(receiver.node),
+                      receiver.node);
+  };
+  const NodeId relay = std::ranges::max(receivers, {}, rank_relay).node;
+  network_.Send(MakeNodePeer(relay), RelayedMapUpdate{options_.index, std::move(receivers), MakeUpdate(known_epoch)});
+  return CountUpdateRows(known_epoch);
+}
+
+void MapPublisher::IndexRacks() {
+  std::map<std::string_view, uint32_t> indexes_by_name;
+  rack_nodes_.clear();
+  rack_indexes_.clear();
+  for (NodeId node = 0; node < map_.nodes.size(); ++node) {
+    const uint32_t index = indexes_by_name.try_emplace(map_.nodes[node].rack, indexes_by_name.size()).first->second;
+    rack_indexes_.push_back(index);
+    rack_nodes_.resize(indexes_by_name.size());
+    rack_nodes_[index].push_back(node);
+  }
+}
+
+bool MapPublisher::UsesRelays(size_t node_count) const {
+  return node_count > options_.max_direct_update_count && map_.HasVersion(ClusterVersion::kUpgradedServers);
 }
 
 void MapPublisher::RetainDelta(const MapDelta& delta) {
@@ -138,8 +211,9 @@ void MapPublisher::RetainDelta(const MapDelta& delta) {
     deltas_.clear();
     retained_row_count_ = 0;
   }
-  deltas_.push_back(
-      {clock_.now, delta.base_epoch, delta.commit_unix_us, CountRows(delta), Bytes::FromString(Encode(delta))});
+  // No update starts with a retained snapshot.
+  deltas_.push_back({clock_.now, delta.base_epoch, delta.commit_unix_us, CountRows(delta),
+                     delta.base_epoch == 0 ? Bytes() : EncodeDelta(map_, delta)});
   retained_row_count_ += CountRows(delta);
   while (deltas_.size() > 1 &&
          (deltas_.size() > options_.retained_epoch_count || retained_row_count_ > options_.retained_row_count)) {
@@ -177,18 +251,14 @@ size_t MapPublisher::CountUpdateRows(Epoch known_epoch) const {
   return row_count;
 }
 
-void MapPublisher::SendUpdate(Epoch known_epoch, const std::vector<PeerId>& peers) {
+MapUpdate MapPublisher::MakeUpdate(Epoch known_epoch) {
   if (const std::optional<DeltaIterator> first = FindFirstDelta(known_epoch)) {
     std::vector<Bytes> encodings;
     for (auto retained = *first; retained != deltas_.end(); ++retained) encodings.push_back(retained->encoding);
-    return network_.Multicast(peers, JoinEncodedDeltas(encodings));
+    return JoinEncodedDeltas(encodings);
   }
-  if (!snapshot_) {
-    MapDelta snapshot = map_.MakeSnapshot();
-    snapshot.commit_unix_us = deltas_.back().commit_unix_us;
-    snapshot_ = MakeMapUpdate(snapshot);
-  }
-  network_.Multicast(peers, *snapshot_);
+  if (!snapshot_) snapshot_ = MakeSnapshotUpdate(map_, deltas_.back().commit_unix_us);
+  return *snapshot_;
 }
 
 }  // namespace kaskade

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "liveness/failure_arbiter.h"
 #include "monitor/options.h"
 #include "monitor/state.h"
 #include "wire/network.h"
@@ -16,9 +17,13 @@ namespace kaskade {
 // every monitor. The leader sends every epoch to all of them; a standby answers a
 // subscription that shows its sender to be behind. A node with an epoch of another history gets nothing, since a
 // snapshot would make it delete the groups that it received there.
+//
+// In a large cluster, one node of each rack relays an update to the others (journal/map-relays.md). A node that misses
+// it learns of the epoch from its peers' heartbeats and subscribes again, and is then answered directly.
 class MapPublisher {
  public:
-  MapPublisher(const MonitorOptions& options, const Clock& clock, const MonitorState& state, Network& network);
+  MapPublisher(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
+               const FailureArbiter& arbiter, Network& network);
 
   void HandleSubscription(PeerId peer, Epoch known_epoch);
   void HandleRequest(PeerId peer, Epoch known_epoch);
@@ -37,6 +42,7 @@ class MapPublisher {
     Epoch large_update_base = 0;
     TimePoint large_update_expiry;  // Until then a large update from `large_update_base` is presumably in flight.
     bool is_one_shot = false;       // It sent a MapRequest and no subscription.
+    bool may_be_relayed = false;    // The update that is due.
   };
 
   struct RetainedDelta {
@@ -49,21 +55,31 @@ class MapPublisher {
 
   using DeltaIterator = std::deque<RetainedDelta>::const_iterator;
 
-  // Returns the subscriber that is next in turn, or the end of `subscribers_` if none is due.
-  std::map<PeerId, Subscriber>::iterator TakeDueSubscriber();
-  void ScheduleUpdate(PeerId peer, Subscriber& subscriber, TimePoint time);
+  // Returns the subscriber that is next in turn, if one is due.
+  std::optional<PeerId> TakeDueSubscriber();
+  void ScheduleUpdate(PeerId peer, Subscriber& subscriber, TimePoint time, bool may_be_relayed = false);
+  // Returns the node of `peer`, and those of its rack that wait for a relayed update which serves it too.
+  std::vector<MapReceiver> ListReceivers(PeerId peer) const;
+  // Records that `peer` is sent the current epoch, and returns the epoch that it had.
+  Epoch MarkSent(PeerId peer);
+  // Returns the number of rows that it has sent.
+  size_t SendRelayedUpdate(std::vector<MapReceiver> receivers);
+  void IndexRacks();
+  // Whether an update for `node_count` nodes is relayed.
+  bool UsesRelays(size_t node_count) const;
   void RetainDelta(const MapDelta& delta);
   // Returns the epoch that was current `settle_time` ago.
   Epoch GetSettledEpoch() const;
   // Returns the first delta of the update from `known_epoch`, or nothing if that update is a snapshot.
   std::optional<DeltaIterator> FindFirstDelta(Epoch known_epoch) const;
   size_t CountUpdateRows(Epoch known_epoch) const;
-  void SendUpdate(Epoch known_epoch, const std::vector<PeerId>& peers);
+  MapUpdate MakeUpdate(Epoch known_epoch);
 
   const MonitorOptions& options_;
   const Clock& clock_;
   const MonitorState& state_;
   const ClusterMap& map_ = state_.map;
+  const FailureArbiter& arbiter_;
   Network& network_;
   bool is_leader_ = false;
   std::map<PeerId, Subscriber> subscribers_;
@@ -71,7 +87,9 @@ class MapPublisher {
   std::set<std::pair<TimePoint, PeerId>> queue_;
   std::deque<RetainedDelta> deltas_;
   size_t retained_row_count_ = 0;
-  std::optional<Message> snapshot_;  // Of the current epoch.
+  std::optional<MapUpdate> snapshot_;  // Of the current epoch.
+  std::vector<std::vector<NodeId>> rack_nodes_;
+  std::vector<uint32_t> rack_indexes_;  // By node, into `rack_nodes_`.
 };
 
 }  // namespace kaskade

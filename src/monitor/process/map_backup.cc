@@ -37,7 +37,8 @@ MapBackup::MapBackup(std::filesystem::path path, std::string cluster_id, Monitor
 
 Status MapBackup::LoadFile() {
   // After any other error the file may exist, and reading it reports the cause.
-  if (std::error_code error; !std::filesystem::exists(path_, error) && !error) return WriteSnapshot({});
+  if (std::error_code error; !std::filesystem::exists(path_, error) && !error)
+    return WriteSnapshot(MakeStateRecord({}));
   const Result<std::string> contents = ReadFile(path_, kMaxFileSize);
   KASKADE_RETURN_IF_ERROR(contents.status());
   std::optional<BackupFile> file = Decode<BackupFile>(*contents);
@@ -64,12 +65,12 @@ bool MapBackup::IsWriteNeeded() const { return monitor_.GetMap().epoch > saved_e
 
 TimePoint MapBackup::Poll(TimePoint now) {
   if (!IsWriteNeeded()) return kNever;
-  // The copy takes milliseconds, so it waits until the epoch is published.
+  // The encoding takes about a millisecond, so it waits until the epoch is published.
   if (next_write_time_ == TimePoint()) next_write_time_ = now + kWriteInterval;
   if (now < next_write_time_) return next_write_time_;
   next_write_time_ = {};
   if (is_writing_.exchange(true)) return now + kWriteInterval;
-  thread_.Submit([this, snapshot = monitor_.GetState().MakeSnapshot()] {
+  thread_.Submit([this, snapshot = monitor_.GetState().EncodeSnapshot()] {
     if (const Status status = WriteSnapshot(snapshot); !status.ok()) spdlog::error("map backup: {}", status.message());
     is_writing_ = false;
   });
@@ -78,13 +79,13 @@ TimePoint MapBackup::Poll(TimePoint now) {
 
 Status MapBackup::WriteFinalState() {
   thread_.Stop();
-  return IsWriteNeeded() ? WriteSnapshot(monitor_.GetState().MakeSnapshot()) : Status();
+  return IsWriteNeeded() ? WriteSnapshot(monitor_.GetState().EncodeSnapshot()) : Status();
 }
 
-Status MapBackup::WriteSnapshot(const EpochRecord& snapshot) {
-  const std::string record = EncodeEpochRecord(snapshot);
+Status MapBackup::WriteSnapshot(const StateRecord& snapshot) {
+  const std::string& record = snapshot.value;
   KASKADE_RETURN_IF_ERROR(ReplaceFile(path_, Encode(BackupFile{cluster_id_, ComputeCrc32c(record), record}), 0600));
-  saved_epoch_ = snapshot.delta.epoch;
+  saved_epoch_ = snapshot.epoch;
   return {};
 }
 

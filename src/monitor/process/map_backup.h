@@ -23,7 +23,7 @@ class MapBackup {
 
  private:
   bool IsWriteNeeded() const;
-  Status WriteSnapshot(const EpochRecord& snapshot);
+  Status WriteSnapshot(const StateRecord& snapshot);
 
   const std::filesystem::path path_;
   const std::string cluster_id_;

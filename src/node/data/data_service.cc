@@ -60,11 +60,8 @@ uint64_t GetBulkReplyTag(const Message& message) {
 
 // Returns the IDs of `stored_groups` and of the groups whose row in `map` names `node`. An ID may occur twice.
 std::vector<GroupId> ListBootGroups(const ClusterMap& map, NodeId node, const std::vector<StoredGroup>& stored_groups) {
-  std::vector<GroupId> group_ids(stored_groups.size());
-  std::ranges::transform(stored_groups, group_ids.begin(), &StoredGroup::group);
-  for (const GroupId group : map.groups.GetIds()) {
-    if (NamesNode(map.groups[group], node)) group_ids.push_back(group);
-  }
+  std::vector<GroupId> group_ids = map.groups.ListGroupsOfNode(node);
+  for (const StoredGroup& stored : stored_groups) group_ids.push_back(stored.group);
   return group_ids;
 }
 
@@ -83,10 +80,13 @@ class DataServiceImpl final : public DataService, private GroupHost {
     ForkStoredGroups(map.groups, store, recovered_groups);
     MarkLostGroups(map, self.node, store, recovered_groups);
     // A group that this node leads starts its peering in its constructor, which reads `disk_trust`.
-    disk_trust.Start(ListBootGroups(map, self.node, recovered_groups), map.groups.GetTree());
+    const std::vector<GroupId> boot_groups = ListBootGroups(map, self.node, recovered_groups);
+    disk_trust.Start(boot_groups, map.groups.GetTree());
     unmapped_groups_ = std::move(recovered_groups);
     LoadMappedGroups();
-    for (const GroupId group : map.groups.GetIds()) ApplyMapRow(group);
+    for (const GroupId group : std::set(boot_groups.begin(), boot_groups.end())) {
+      if (map.groups.Contains(group)) ApplyMapRow(group);
+    }
   }
 
   void HandleMapDelta(const MapDelta& delta) override {

@@ -12,9 +12,7 @@ void MarkLostGroups(const ClusterMap& map, NodeId node, Store& store, std::vecto
   if (std::erase_if(groups, [](const StoredGroup& stored) { return stored.group == kLossMarkGroup; }) == 0) return;
   std::set<GroupId> stored_ids;
   for (const StoredGroup& stored : groups) stored_ids.insert(stored.group);
-  std::vector<GroupId> required;
-  std::ranges::copy_if(map.groups.GetIds(), std::back_inserter(required),
-                       [&](GroupId group) { return NamesNode(map.groups[group], node); });
+  std::vector<GroupId> required = map.groups.ListGroupsOfNode(node);
   const GroupTree tree = map.groups.GetTree();
   for (size_t index = 0; index < required.size(); ++index) {
     const GroupId group = required[index];

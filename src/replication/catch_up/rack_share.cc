@@ -60,11 +60,11 @@ void RackShare::UpdateParticipants() {
     if (IsLiveRackMate(context_, node)) participants_.insert(node);
   };
   for (const auto& [node, expiry_time] : notice_expiry_times_) add_participant(node);
-  for (const GroupRow& row : context_.map.groups) {
-    if (!IsMoving(context_.map, row)) continue;
+  context_.map.groups.VisitRows([&](GroupId /*group*/, const GroupRow& row) {
+    if (!IsMoving(context_.map, row)) return;
     for (const NodeId target : row.targets) add_participant(target);
     for (const Member voter : row.voters) add_participant(voter.node);
-  }
+  });
 }
 
 void RackShare::SendNotices() {

@@ -163,6 +163,8 @@ class MonitorTestCluster {
   std::function<bool(PeerId from, PeerId to)> is_reachable = [](PeerId, PeerId) { return true; };
   ClusterMap map;  // The newest that any monitor has published.
   std::map<NodeId, TimePoint> update_times;
+  std::vector<NodeId> relays;           // Of each RelayedMapUpdate.
+  size_t map_message_count = 0;         // From monitors to nodes.
   std::vector<MapDelta> client_deltas;  // Of the latest update to any client.
 
  private:
@@ -207,6 +209,8 @@ class MonitorTestCluster {
       } else if (peer.role == Role::kMonitor) {
         cluster_.SendToMonitor(self_, peer.id, message);
       } else if (cluster_.nodes[peer.id].is_running) {
+        if (std::holds_alternative<MapUpdate>(message) || std::holds_alternative<RelayedMapUpdate>(message))
+          ++cluster_.map_message_count;
         Schedule(1ms, [this, peer, message](Monitor&) { cluster_.HandleNodeMessage(self_, peer.id, message); });
       } else {
         Schedule(1ms, [peer](Monitor& own) { own.HandleDisconnect(peer, {StatusCode::kIoError, "refused"}); });
@@ -353,6 +357,12 @@ class MonitorTestCluster {
         map.ApplyDelta(delta);
         scripted.map_epoch = delta.epoch;
         update_times[node] = clock.now;
+      }
+    } else if (const auto* relayed = std::get_if<RelayedMapUpdate>(&message)) {
+      relays.push_back(node);
+      for (const auto& [receiver, incarnation] : relayed->receivers) {
+        if (nodes[receiver].is_running && nodes[receiver].status.incarnation == incarnation)
+          HandleNodeMessage(sender, receiver, relayed->update);
       }
     } else if (const auto* request = std::get_if<WitnessRequest>(&message)) {
       if (!scripted.is_running || !scripted.has_acceptor) return;
