@@ -73,8 +73,10 @@ class Phase:
 
     def __exit__(self, *_: object) -> None:
         duration_s = time.monotonic() - self.start_time
-        monitors, nodes = ([cpu_time - self.cpu_times.get(pid, 0) for pid, cpu_time in self.read_cpu_times(kind).items()]
-                           for kind in ("monitor-", "node-"))
+        monitors, nodes = (
+            [cpu_time - self.cpu_times.get(pid, 0) for pid, cpu_time in self.read_cpu_times(kind).items()]
+            for kind in ("monitor-", "node-")
+        )
         print(f"{self.name}: {duration_s:.1f} s; CPU of the busiest monitor {max(monitors):.2f} s, of a node "
               f"{statistics.mean(nodes) * 1000:.1f} ms; "
               f"{self.cluster.count_log_lines(': leading') - self.leader_count} new leaders", flush=True)
@@ -130,6 +132,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=2400)
     parser.add_argument("--racks", type=int, default=60)
     parser.add_argument("--groups", type=int, default=80000)
+    parser.add_argument("--log-directory", type=Path, help="keep the monitors' logs here")
     arguments, start_options = parser.parse_known_args()
     start_options += [f"--nodes={arguments.nodes}", f"--racks={arguments.racks}", f"--groups={arguments.groups}",
                       "--sync-delay-ms=8", "--network-delay-ms=1"]
@@ -138,6 +141,9 @@ def main() -> None:
         measure_cluster(cluster, start_options, len(range(1, arguments.nodes, arguments.racks)))
     finally:
         cluster.run_testbed("stop", "--kill")
+        if arguments.log_directory:
+            for path in cluster.directory.glob("monitor-*/log"):
+                shutil.copy(path, arguments.log_directory / f"{path.parent.name}.log")
         shutil.rmtree(cluster.directory)
 
 
