@@ -34,6 +34,7 @@ struct PlacementLimits {
   size_t max_changes = SIZE_MAX;
   double moves_per_host = std::numeric_limits<double>::infinity();
   size_t max_checks = SIZE_MAX;  // Of nodes and groups in each search, which bounds the time of a step.
+  double tolerance = 0.02;       // A node that is off its share by this part of it is balanced.
   bool may_even_out = true;      // Otherwise only invalid targets are replaced.
 };
 

@@ -8,7 +8,6 @@
 namespace kaskade {
 namespace {
 
-constexpr double kTolerance = 0.02;  // A node this near to its share is balanced.
 // A move must still help if it were this many times as large.
 constexpr double kSizeMargin = 1.25;
 constexpr size_t kMaxBundleSize = 4;
@@ -56,7 +55,8 @@ void ReplicaBalancer::UpdateRank(NodeId node) {
 
 bool ReplicaBalancer::IsUnbalanced(NodeId node) const {
   // No move helps unless one side is off by over half of its size.
-  const double tolerance = is_first_placement_ ? 0 : std::max(kTolerance * shares_[node], min_size_ * kSizeMargin / 2);
+  const double tolerance =
+      is_first_placement_ ? 0 : std::max(limits_.tolerance * shares_[node], min_size_ * kSizeMargin / 2);
   return std::abs(GetExcess(node)) > tolerance + kEpsilon * shares_[node];
 }
 
@@ -135,7 +135,8 @@ void ReplicaBalancer::EvenOutSizes() {
 bool ReplicaBalancer::MoveFromFullestNode(Search& search) {
   const NodeId destination = search.destination;
   const bool is_unbalanced = IsUnbalanced(destination) && GetExcess(destination) < 0;
-  const double min_fill = std::max(ranks_[destination].fill, is_unbalanced || is_first_placement_ ? 0 : 1 + kTolerance);
+  const double min_fill =
+      std::max(ranks_[destination].fill, is_unbalanced || is_first_placement_ ? 0 : 1 + limits_.tolerance);
   for (const Rank& rank : ranked_nodes_ | std::views::reverse) {
     const NodeId source = rank.node;
     if (rank.fill <= min_fill || ++check_count_ >= limits_.max_checks) break;

@@ -142,7 +142,7 @@ class ReportTable {
   const Clock& clock_;
   const MonitorState& state_;
   std::vector<NodeObservation> nodes_;
-  UsageTable usage_{state_.map};
+  UsageTable usage_{clock_, state_.map};
   std::vector<NodeId> unrecorded_failures_;
   boost::unordered_flat_map<GroupId, GroupReport> groups_;  // One for each group of the map.
   std::deque<RecoverySample> recovery_samples_;             // Objects recovered since each time, until the next.

@@ -17,7 +17,7 @@ constexpr Duration kIdleInterval = 500ms;
 constexpr uint64_t kRecordOverheadBytes = 100;  // In the journal and the index.
 
 // A changed group is counted again once it has had a write for this many objects, or after this time for each object.
-constexpr uint64_t kObjectsPerWrite = 16;
+constexpr uint64_t kObjectsPerWrite = 32;
 constexpr Duration kRecountTimePerObject = 10ms;
 
 }  // namespace
@@ -44,9 +44,9 @@ TimePoint StorageReporter::Poll() {
     }
     cost += ContinueScan(kKeysPerStep - cost, /*may_wait=*/false);
   }
-  if (clock_.now >= next_report_time_ || (has_new_group_ && !is_counting())) {
+  if (clock_.now >= next_report_time_ || (has_new_count_ && !is_counting())) {
     SendReport(MakeMonitorPeers(options_.monitor_count));
-    has_new_group_ = false;
+    has_new_count_ = false;
     next_report_time_ = clock_.now + options_.status_interval;
   }
   next_step_time_ = clock_.now + (is_counting() ? kStepInterval : kIdleInterval);
@@ -65,17 +65,21 @@ void StorageReporter::SendReport(const std::vector<PeerId>& monitors) const {
 
 void StorageReporter::QueueDueGroups() {
   std::erase_if(counts_, [&](const auto& entry) { return !data_service_.FindAppliedIndex(entry.first); });
+  // All at once, so that they share a report.
+  const bool may_recount = clock_.now >= next_recount_time_;
+  if (may_recount) next_recount_time_ = clock_.now + options_.status_interval;
   for (const GroupHealth& health : data_service_.CollectHealth()) {
     const std::optional<LogIndex> applied_index = data_service_.FindAppliedIndex(health.group);
     if (health.state == GroupState::kPeering || !applied_index) continue;
     const auto count = counts_.find(health.group);
-    if (count == counts_.end() || IsDue(count->second, *applied_index)) due_groups_.push_back(health.group);
+    if (count == counts_.end() || (may_recount && IsDue(count->second, *applied_index)))
+      due_groups_.push_back(health.group);
   }
 }
 
 bool StorageReporter::IsDue(const Count& count, LogIndex applied_index) const {
   const Duration age = clock_.now - count.time;
-  if (applied_index == count.applied_index || age < options_.status_interval) return false;
+  if (applied_index == count.applied_index) return false;
   const uint64_t object_count = count.usage.object_count;
   return applied_index - count.applied_index >= object_count / kObjectsPerWrite ||
          static_cast<uint64_t>(age / kRecountTimePerObject) >= object_count;
@@ -113,7 +117,8 @@ size_t StorageReporter::ContinueScan(size_t key_limit, bool may_wait) {
     return key_limit;
   }
   if (!has_more) {
-    has_new_group_ |= counts_.insert_or_assign(usage.group, scan_->count).second;
+    counts_.insert_or_assign(usage.group, scan_->count);
+    has_new_count_ = true;
     scan_.reset();
   }
   return visited_count;

@@ -53,8 +53,9 @@ class StorageReporter {
   std::vector<GroupId> due_groups_;
   std::optional<Scan> scan_;
   bool is_prefetching_ = false;
-  bool has_new_group_ = false;  // `counts_` has one that is not reported yet.
+  bool has_new_count_ = false;  // `counts_` has one that is not reported yet.
   TimePoint next_step_time_;
+  TimePoint next_recount_time_;
   TimePoint next_report_time_;
 };
 

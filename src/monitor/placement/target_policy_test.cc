@@ -64,10 +64,25 @@ TEST_F(TargetPolicyTest, SmallGroupsOnLargeDisksMoveNothing) {
 TEST_F(TargetPolicyTest, LargeGroupsLeaveANodeWithinTheLimitOfItsHost) {
   Start();
   EnlargeGroupsOfNode0(kGibibyte / 4, 4);
-  cluster_.RunFor(10s);
+  cluster_.RunFor(60s);
   // The scripted nodes finish no move.
   EXPECT_EQ(SumOnNode(0), kGroupCount / 2 - cluster_.options.moves_per_host);
   EXPECT_FALSE(cluster_.GetMonitor(0).GetHealth().is_balanced);
+}
+
+TEST_F(TargetPolicyTest, CountsFromDifferentTimesMoveNothingDuringABulkLoad) {
+  const TimePoint start_time = cluster_.clock.now;
+  // Every group grows at the same rate for 60 s, and each primary counts every 5 s.
+  cluster_.count_group = [&](GroupId group) {
+    const int64_t phase_s = cluster_.map.groups[group].primary.node % 5;
+    const int64_t elapsed_s = (cluster_.clock.now - start_time) / 1s;
+    const int64_t counted_s = std::clamp<int64_t>((elapsed_s + phase_s) / 5 * 5 - phase_s - 30, 0, 60);
+    return GroupUsage{group, counted_s * kGibibyte / 100};
+  };
+  Start();
+  const Epoch epoch = cluster_.map.epoch;
+  cluster_.RunFor(150s);
+  EXPECT_EQ(cluster_.map.epoch, epoch);
 }
 
 TEST_F(TargetPolicyTest, SizesAreNotEvenedOutUntilTheyAreCounted) {
