@@ -1,5 +1,7 @@
 # Placement: a stored table and one incremental balancer
 
+The balancer of counts that this entry describes was later replaced by [one of bytes](balancing-bytes.md).
+
 ## Problem
 
 Replicas and primaries must be within 5% of even, or one group, with 3 copies in distinct racks, and a change of the cluster may
@@ -52,7 +54,7 @@ The first placement is random. These counts are of 100,000 seeds with 8 nodes in
 - **Draining a node** of 18 replicas moved 22 or more in 223 cases. A rack takes only the drained replicas of groups that it lacks, and the rest of its share must come from other nodes. In 122 cases
   that alone raised the minimum to 22. The balancer never made more than 3 moves beyond the minimum, and every node ended within one replica of its share. `test_drain_and_remove` checks both.
 - **Adding a third node to a rack** left it with 12 or 13 replicas, for a share of 16, in 474 cases. The rack must then hold every group, and the balancer moves replicas only directly, from nodes above
-  their share. This is [open](bugs/added-node-below-share.md), and makes `test_replace_a_node_and_add_it_again` fail that often. Moves along a chain, as for primaries, would fix it, but copy more than the minimum.
+  their share. This was [a bug](bugs/added-node-below-share.md), and made `test_replace_a_node_and_add_it_again` fail that often. Moves along a chain, as for primaries, would fix it, but copy more than the minimum.
 
 ## What failed: primaries
 

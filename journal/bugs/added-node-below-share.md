@@ -5,6 +5,6 @@ The manual says that new nodes get their share. Every group keeps 3 copies in 3 
 
 **Cause.** The node's rack must hold a copy of every group. `BalanceReplicas` moves replicas only directly, from nodes above their share, and stops if the rack already holds all groups of those nodes.
 
-**Not fixed,** for lack of time. Moves along a chain, as for primaries, would fix it, but copy more data.
+**Fix.** The [balancer of bytes](../balancing-bytes.md) lets a node at its share give a replica to one far below, and refills it in a later step.
 
-**Test.** `tests/cluster/test_share_of_added_node.py`. `test_replace_a_node_and_add_it_again` is not marked, and fails for the same cause in 0.5% of its runs.
+**Test.** `tests/cluster/test_share_of_added_node.py`. `PlacementTest.FillsANodeWhoseRackMustHoldEveryGroup` checks 2,000 placements.

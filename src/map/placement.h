@@ -28,13 +28,14 @@ struct PlacementGroup {
   double size = 1;              // Positive. Replicas are balanced by it.
   double width = 1;             // Of its hash range, in any unit. Preferred primaries are balanced by it.
   double move_cost = 1;         // The part of PlacementLimits::moves_per_host that a move of one replica takes.
+  double uncertainty = 0;       // By how much `size` may be off. It widens the tolerance of the group's nodes.
 };
 
 struct PlacementLimits {
   size_t max_changes = SIZE_MAX;
   double moves_per_host = std::numeric_limits<double>::infinity();
   size_t max_checks = SIZE_MAX;  // Of nodes and groups in each search, which bounds the time of a step.
-  double tolerance = 0.02;       // A node that is off its share by this part of it is balanced.
+  bool expects_splits = false;   // No move then carries a node past its share, since halves will fit better.
   bool may_even_out = true;      // Otherwise only invalid targets are replaced.
 };
 

@@ -8,6 +8,8 @@
 namespace kaskade {
 namespace {
 
+constexpr double kTolerance = 0.02;    // A node this near to its share is balanced.
+constexpr double kMaxTolerance = 0.5;  // While sizes are uncertain.
 // A move must still help if it were this many times as large.
 constexpr double kSizeMargin = 1.25;
 constexpr size_t kMaxBundleSize = 4;
@@ -27,18 +29,28 @@ ReplicaBalancer::ReplicaBalancer(const std::vector<PlacementNode>& nodes, const 
       limits_(limits),
       random_(seed),
       loads_(nodes.size()),
+      tolerances_(nodes.size()),
       shares_(domains.GetShares()),
       host_move_costs_(domains.GetHostCount()),
       ranks_(nodes.size()) {
   double total_size = 0;
+  double total_uncertainty = 0;
   for (const PlacementGroup& group : groups_) {
-    for (const NodeId node : group.targets) loads_[node] += group.size;
+    for (const NodeId node : group.targets) {
+      loads_[node] += group.size;
+      tolerances_[node] += group.uncertainty;
+    }
+    total_uncertainty += group.uncertainty;
     total_size += group.size;
     min_size_ = std::min(min_size_, group.size);
   }
   mean_size_ = total_size / static_cast<double>(groups_.size());
   for (NodeId node = 0; node < nodes_.size(); ++node) {
+    const double uncertainty = std::max(tolerances_[node], shares_[node] * total_uncertainty);
     shares_[node] *= total_size;
+    // No move helps unless one side is off by over half of its size.
+    tolerances_[node] = std::max(std::clamp(uncertainty, kTolerance * shares_[node], kMaxTolerance * shares_[node]),
+                                 min_size_ * kSizeMargin / 2);
     host_move_costs_[domains_.GetHost(node)] += nodes_[node].move_cost;
     ranks_[node].node = node;
     UpdateRank(node);
@@ -54,10 +66,7 @@ void ReplicaBalancer::UpdateRank(NodeId node) {
 }
 
 bool ReplicaBalancer::IsUnbalanced(NodeId node) const {
-  // No move helps unless one side is off by over half of its size.
-  const double tolerance =
-      is_first_placement_ ? 0 : std::max(limits_.tolerance * shares_[node], min_size_ * kSizeMargin / 2);
-  return std::abs(GetExcess(node)) > tolerance + kEpsilon * shares_[node];
+  return std::abs(GetExcess(node)) > (is_first_placement_ ? 0 : tolerances_[node]) + kEpsilon * shares_[node];
 }
 
 bool ReplicaBalancer::IsBusy(NodeId node, double move_cost) const {
@@ -135,8 +144,7 @@ void ReplicaBalancer::EvenOutSizes() {
 bool ReplicaBalancer::MoveFromFullestNode(Search& search) {
   const NodeId destination = search.destination;
   const bool is_unbalanced = IsUnbalanced(destination) && GetExcess(destination) < 0;
-  const double min_fill =
-      std::max(ranks_[destination].fill, is_unbalanced || is_first_placement_ ? 0 : 1 + limits_.tolerance);
+  const double min_fill = std::max(ranks_[destination].fill, is_unbalanced || is_first_placement_ ? 0 : 1 + kTolerance);
   for (const Rank& rank : ranked_nodes_ | std::views::reverse) {
     const NodeId source = rank.node;
     if (rank.fill <= min_fill || ++check_count_ >= limits_.max_checks) break;
@@ -175,6 +183,7 @@ std::optional<size_t> ReplicaBalancer::FindMovableGroup(NodeId source, Search& s
         (search.has_passed_destination && GetExcess(destination) > -group.size / 2)) {
       continue;
     }
+    if (limits_.expects_splits && std::min(GetExcess(source), -GetExcess(destination)) < group.size) continue;
     const bool is_busy = !is_held && (IsBusy(source, group.move_cost) || IsBusy(destination, group.move_cost));
     if (limits_.may_even_out && !is_busy && (is_held || group.may_move || is_first_placement_)) {
       found = index;
@@ -200,7 +209,9 @@ void ReplicaBalancer::MoveBundle(size_t index, NodeId source, NodeId destination
     const PlacementGroup& group = groups_[other];
     if (bundle_size == kMaxBundleSize || changed_groups_.size() >= limits_.max_changes) return;
     if (!group.may_move || !std::ranges::is_permutation(group.targets, targets)) continue;
-    if (std::min(GetExcess(source), -GetExcess(destination)) < group.size * kSizeMargin / 2) continue;
+    if (std::min(GetExcess(source), -GetExcess(destination)) <
+        group.size * (limits_.expects_splits ? 1 : kSizeMargin / 2))
+      continue;
     if (IsBusy(source, group.move_cost) || IsBusy(destination, group.move_cost)) return;
     MoveReplica(other, FindSlot(group.targets, source), destination);
     ++bundle_size;

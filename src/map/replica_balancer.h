@@ -77,6 +77,7 @@ class ReplicaBalancer {
   std::mt19937_64 random_;
 
   std::vector<double> loads_;
+  std::vector<double> tolerances_;
   std::vector<double> shares_;
   std::vector<double> host_move_costs_;
   double mean_size_ = 0;

@@ -5,9 +5,8 @@
 namespace kaskade {
 namespace {
 
-// A count is up to one status interval old when it is sent, and is sent once in each.
-constexpr Duration kChangeDecayTime = 10s;
-constexpr Duration kChangeMemory = 6 * kChangeDecayTime;
+constexpr Duration kChangeDecayTime = 5s;  // The interval of a node's counts.
+constexpr Duration kChangeMemory = 8 * kChangeDecayTime;
 
 }  // namespace
 
@@ -15,31 +14,33 @@ void UsageTable::HandleReport(NodeId node, std::span<const GroupUsage> groups) {
   for (const GroupUsage& usage : groups) {
     const GroupRow* row = map_.groups.Find(usage.group);
     if (row == nullptr || !map_.IsVoter(*row, node)) continue;
-    const auto [entry, is_new] = groups_.try_emplace(usage.group, usage);
-    if (!is_new && entry->second == usage) continue;
-    const double change = std::abs(static_cast<double>(usage.bytes) - static_cast<double>(entry->second.bytes));
-    change_bytes_ = GetRecentChangeBytes() + change;
-    change_time_ = clock_.now;
-    entry->second = usage;
-    ++version_;
+    const auto [found, is_new] = groups_.try_emplace(usage.group, Entry{usage});
+    Entry& entry = found->second;
+    if (entry.usage != usage) {
+      const double change = std::abs(static_cast<double>(usage.bytes) - static_cast<double>(entry.usage.bytes));
+      entry = {usage, GetRecentChangeBytes(entry) + change, clock_.now};
+    }
+    if (is_new || GetRecentChangeBytes(entry) > 0) ++version_;
   }
-  if (GetRecentChangeBytes() > 0) ++version_;
 }
 
-double UsageTable::GetRecentChangeBytes() const {
-  const Duration age = clock_.now - change_time_;
-  return age >= kChangeMemory ? 0 : change_bytes_ * std::exp(-ToSeconds(age) / ToSeconds(kChangeDecayTime));
+double UsageTable::GetRecentChangeBytes(const Entry& entry) const {
+  const Duration age = clock_.now - entry.change_time;
+  return age >= kChangeMemory ? 0 : entry.change_bytes * std::exp(-ToSeconds(age) / ToSeconds(kChangeDecayTime));
 }
 
 const GroupUsage* UsageTable::Find(GroupId group) const {
   const auto entry = groups_.find(group);
-  return entry == groups_.end() ? nullptr : &entry->second;
+  return entry == groups_.end() ? nullptr : &entry->second.usage;
 }
 
-std::optional<double> UsageTable::EstimateBytes(GroupId group) const {
+std::optional<SizeEstimate> UsageTable::EstimateSize(GroupId group) const {
   const GroupTree tree = map_.groups.GetTree();
-  for (double fraction = 1;; fraction /= 2, group = tree.GetParent(group)) {
-    if (const GroupUsage* usage = Find(group)) return static_cast<double>(usage->bytes) * fraction;
+  for (int depth = 0;; ++depth, group = tree.GetParent(group)) {
+    if (const auto entry = groups_.find(group); entry != groups_.end()) {
+      return SizeEstimate{std::ldexp(static_cast<double>(entry->second.usage.bytes), -depth),
+                          std::ldexp(GetRecentChangeBytes(entry->second), -depth)};
+    }
     if (tree.IsRoot(group)) return std::nullopt;
   }
 }

@@ -9,6 +9,12 @@
 
 namespace kaskade {
 
+struct SizeEstimate {
+  double bytes = 0;
+  // Its change in about the last 5 s. Groups are counted at different times, so their sizes may disagree by that much.
+  double uncertain_bytes = 0;
+};
+
 // The sizes of the groups, as their primaries last counted them. An entry outlasts its reporter.
 class UsageTable {
  public:
@@ -19,20 +25,23 @@ class UsageTable {
   // Returns null if no primary has reported `group` to this monitor.
   const GroupUsage* Find(GroupId group) const;
   // Until a leaf is counted, it has its part of the nearest counted ancestor.
-  std::optional<double> EstimateBytes(GroupId group) const;
-  // Returns by how many bytes the entries have changed in about the last 10 s. Counts are taken at different times, so
-  // they may disagree by that much.
-  double GetRecentChangeBytes() const;
-  // Changes whenever an entry does, and for a while afterwards.
+  std::optional<SizeEstimate> EstimateSize(GroupId group) const;
+  // Changes with the estimates.
   uint64_t GetVersion() const { return version_; }
 
  private:
+  struct Entry {
+    GroupUsage usage;
+    double change_bytes = 0;  // As of `change_time`; it decays from then on.
+    TimePoint change_time;
+  };
+
+  double GetRecentChangeBytes(const Entry& entry) const;
+
   const Clock& clock_;
   const ClusterMap& map_;
-  boost::unordered_flat_map<GroupId, GroupUsage> groups_;  // Retired groups stay. They are fewer than the leaves.
+  boost::unordered_flat_map<GroupId, Entry> groups_;  // Retired groups stay. They are fewer than the leaves.
   uint64_t version_ = 0;
-  double change_bytes_ = 0;  // As of `change_time_`; it decays from then on.
-  TimePoint change_time_;
 };
 
 }  // namespace kaskade

@@ -8,9 +8,12 @@ from cluster.harness import fetch_metrics, wait_until
 from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 
+CAPACITY_BYTES = 12_000_000
+
 
 def test_drained_and_stopped_node_does_not_count_as_full(deployment):
-    deployment.start_node(6, "--capacity-bytes", 12_000_000)
+    weight = 100 * deployment.get_node_status(0)["capacity_bytes"] // CAPACITY_BYTES  # The share of the other nodes.
+    deployment.start_node(6, "--capacity-bytes", CAPACITY_BYTES, "--weight", weight)
     wait_until(lambda: 6 in deployment.get_nodes(), "node 6 has booted")
     deployment.run("add", "node:6")
     deployment.wait_until_clean()

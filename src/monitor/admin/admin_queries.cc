@@ -70,7 +70,7 @@ json DescribeNodes(const ClusterView& view) {
   std::vector<double> target_bytes(map.nodes.size());
   for (const GroupId group : map.groups.GetIds()) {
     const GroupRow& row = map.groups[group];
-    const double bytes = view.reports.GetUsage().EstimateBytes(group).value_or(0);
+    const double bytes = view.reports.GetUsage().EstimateSize(group).value_or(SizeEstimate()).bytes;
     ++primary_counts[row.primary.node];
     for (const NodeId target : row.targets) {
       ++target_counts[target];

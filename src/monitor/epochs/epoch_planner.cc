@@ -213,7 +213,7 @@ bool EpochPlanner::PlanTargetChanges(EpochBuilder& builder) {
       (idle_step_->usage_version == usage_version || clock_.now < idle_step_->time + resize_interval)) {
     return !idle_step_->has_deferred_move;
   }
-  const PlacementStep step = RebalanceTargets(builder, reports_, options_);
+  const PlacementStep step = RebalanceTargets(builder, reports_, options_, /*expects_splits=*/false);
   const bool is_idle = step.changed_groups.empty() && !step.is_cut_short;
   if (is_idle && is_unchanged) idle_step_ = {state_.map.epoch, usage_version, clock_.now, step.has_deferred_move};
   return is_idle && !step.has_deferred_move;

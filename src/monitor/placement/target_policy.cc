@@ -16,8 +16,6 @@ namespace {
 constexpr double kMinPlannedFill = 0.05;
 // Sizes are evened out only while this part of the hashes is counted, so that no move rests on guesses.
 constexpr double kMinCountedWidth = 0.95;
-// The tolerance grows up to this while the sizes change quickly.
-constexpr double kMaxTolerance = 0.5;
 // A smaller group takes a smaller part of MonitorOptions::moves_per_host, since its move is mostly waiting for epochs.
 constexpr double kFullCostBytes = 64 << 20;
 constexpr double kMinMoveCost = 1.0 / 8;
@@ -103,14 +101,9 @@ void AddRunningMove(const EpochBuilder& builder, const ReportTable& reports, Gro
   }
 }
 
-struct SizeTotals {
-  double size = 0;
-  double counted_width = 0;  // The part of the hashes whose groups are counted.
-};
-
-// Sets the widths, sizes and move costs of `groups`.
-SizeTotals EstimateSizes(const EpochBuilder& builder, const UsageTable& usage, double capacity_bytes,
-                         std::vector<PlacementGroup>& groups) {
+// Sets the widths, sizes and move costs of `groups`. Returns the part of the hashes whose groups are counted.
+double EstimateSizes(const EpochBuilder& builder, const UsageTable& usage, double capacity_bytes,
+                     std::vector<PlacementGroup>& groups) {
   const GroupTree tree = builder.GetBase().map.groups.GetTree();
   double counted_bytes = 0;
   double counted_width = 0;
@@ -118,7 +111,9 @@ SizeTotals EstimateSizes(const EpochBuilder& builder, const UsageTable& usage, d
     const GroupId id = builder.GetGroupIds()[index];
     PlacementGroup& group = groups[index];
     group.width = 1 / static_cast<double>(tree.GetWidth(tree.GetDepth(id)));
-    group.size = usage.EstimateBytes(id).value_or(-1);
+    const SizeEstimate estimate = usage.EstimateSize(id).value_or(SizeEstimate{-1});
+    group.size = estimate.bytes;
+    group.uncertainty = estimate.uncertain_bytes;
     if (group.size < 0) continue;
     counted_bytes += group.size;
     counted_width += group.width;
@@ -132,7 +127,7 @@ SizeTotals EstimateSizes(const EpochBuilder& builder, const UsageTable& usage, d
     group.move_cost = counted_width == 0 ? kMinMoveCost : std::clamp(bytes / kFullCostBytes, kMinMoveCost, 1.0);
     group.size = bytes + added_bytes * group.width;
   }
-  return {total_bytes + added_bytes, counted_width};
+  return counted_width;
 }
 
 }  // namespace
@@ -161,7 +156,8 @@ void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options) {
   }
 }
 
-PlacementStep RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
+PlacementStep RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options,
+                               bool expects_splits) {
   const ClusterMap& base = builder.GetBase().map;
   if (base.groups.empty()) return {};
   const std::vector<double> capacities = ListCapacities(builder);
@@ -171,7 +167,7 @@ PlacementStep RebalanceTargets(EpochBuilder& builder, const ReportTable& reports
 
   const std::vector<GroupId>& ids = builder.GetGroupIds();
   std::vector<PlacementGroup> groups(ids.size());
-  const SizeTotals totals = EstimateSizes(builder, reports.GetUsage(), capacity_bytes, groups);
+  const double counted_width = EstimateSizes(builder, reports.GetUsage(), capacity_bytes, groups);
   for (size_t index = 0; index < ids.size(); ++index) {
     const GroupRow& row = builder.GetRow(ids[index]);
     PlacementGroup& group = groups[index];
@@ -181,14 +177,12 @@ PlacementStep RebalanceTargets(EpochBuilder& builder, const ReportTable& reports
     if (!is_in_place || !row.past_members.empty()) group.holders = ListFormerHolders(builder, row);
     if (!is_in_place) AddRunningMove(builder, reports, ids[index], group.move_cost, nodes);
   }
-  // A node leads a third of its groups, and counts those at one time.
-  const double recent_change = reports.GetUsage().GetRecentChangeBytes() / totals.size;
   const PlacementLimits limits{
       .max_changes = options.retargets_per_epoch,
       .moves_per_host = options.moves_per_host,
       .max_checks = options.placement_checks_per_epoch,
-      .tolerance = std::clamp(recent_change / 2, PlacementLimits().tolerance, kMaxTolerance),
-      .may_even_out = totals.counted_width >= kMinCountedWidth || !base.HasVersion(ClusterVersion::kUpgradedClients)};
+      .expects_splits = expects_splits,
+      .may_even_out = counted_width >= kMinCountedWidth || !base.HasVersion(ClusterVersion::kUpgradedClients)};
   const uint64_t seed = options.placement_seed.value_or(options.seed + builder.GetEpoch());
   PlacementStep step = RebalanceGroups(nodes, groups, limits, seed);
   for (const size_t index : step.changed_groups) builder.EditRow(ids[index]).targets = groups[index].targets;

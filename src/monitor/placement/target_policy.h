@@ -13,6 +13,7 @@ namespace kaskade {
 void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options);
 
 // Moves some targets toward the placement that the sizes of groups and disks and the nodes' weights and flags ask for.
-PlacementStep RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
+PlacementStep RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options,
+                               bool expects_splits);
 
 }  // namespace kaskade
