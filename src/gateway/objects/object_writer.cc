@@ -259,7 +259,7 @@ Task<> ContentWriter::WriteChunk(Bytes chunk) {
 
 // If the nodes that have the prepared bytes fail, a put sends them again.
 Task<> ContentWriter::Prepare() {
-  if (!IsBuffered()) co_return;
+  if (!IsBuffered()) co_return co_await storage_.PrepareUpload(*upload_);
   const std::shared_ptr<Upload> upload = storage_.StartUpload(native_key_);
   try {
     co_await storage_.WriteChunk(*upload, buffered_data_);

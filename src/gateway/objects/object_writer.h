@@ -65,7 +65,7 @@ class ContentWriter {
 
   // Reads and verifies all of `source`.
   Task<Content> Receive(const ContentSource& source);
-  // Optional, after Receive. Has the nodes store buffered content, which shortens the next Commit.
+  // Optional, after Receive. Has the nodes store the content durably, which shortens the next Commit.
   Task<> Prepare();
   // Requires: CanCommit().
   Task<WriteResult> Commit(Metadata metadata, Batch batch);
