@@ -82,3 +82,24 @@ def test_copy_has_the_digests_of_its_own_bytes(s3, bucket):
         copied_range = f"bytes={first}-{len(data) - 1}"
         part = s3.upload_part_copy(**upload, PartNumber=1, CopySource=f"{bucket}/single", CopySourceRange=copied_range)
         assert part["CopyPartResult"]["ETag"] == format_etag(data[first:])
+
+
+def test_cached_bytes_outlive_their_eviction_and_readers_that_leave(s3_cluster, bucket):
+    with run_gateway(s3_cluster, "--cache-mib=8") as (gateway, _):
+        client, target = gateway.create_client(), f"/{bucket}/clip"
+        get = format_header("GET", target, gateway.sign_request("GET", target, {})[0])
+        streams = []
+        for version, size in enumerate([100_000, 300_001, 3 * MIB] * 3):
+            data = generate_bytes(size, version)
+            client.put_object(Bucket=bucket, Key="clip", Body=data)
+            for _ in range(4):
+                assert client.get_object(Bucket=bucket, Key="clip")["Body"].read() == data
+            with gateway.connect() as leaving_connection:
+                leaving_connection.sendall(get)
+            with gateway.connect() as connection:
+                connection.sendall(get)
+                assert connection.recv(1, socket.MSG_PEEK) == b"H"
+                streams.append((connection.makefile("rb"), data))
+        for stream, data in streams:
+            with stream:
+                assert read_response(stream) == (format_etag(data), data)

@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
+#include "gateway/http/page_sender.h"
 
 namespace kaskade::gateway {
 
@@ -161,7 +162,7 @@ Task<> PayloadCache::LoadBlocks(Storage& storage, BlockList& blocks, size_t& loa
     Block& block = *blocks[loaded_count];
     // A slice would keep the whole buffer of its chunk, which the capacity does not count.
     char* memory = nullptr;
-    Bytes data = Bytes::Allocate(block.range.length, &memory);
+    Bytes data = AllocateSealedBytes(block.range.length, &memory);
     for (size_t filled_size = 0; filled_size < data.size();) {
       if (input.empty()) {
         chunk = co_await storage.ReadChunk(*opened->download);

@@ -69,7 +69,8 @@ class PayloadCache {
     Reader& operator=(const Reader&) = delete;
     ~Reader();
 
-    // Yields the next bytes, valid until the next call, and an empty view at the end. Throws the error of a load.
+    // Yields the next bytes, valid until the next call, and an empty view at the end. They are from
+    // AllocateSealedBytes. Throws the error of a load.
     Task<std::string_view> Read();
 
    private:

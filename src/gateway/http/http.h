@@ -39,6 +39,8 @@ class ByteSource {
   // Like Read, for the start of a body that is not authenticated yet: a connection uses neither a larger buffer nor
   // more time than for the request's header, and reserves kPreambleMemorySize for the reader.
   virtual Task<std::string_view> ReadPreamble() { return Read(); }
+  // Whether the bytes of the last Read are from AllocateSealedBytes.
+  virtual bool IsSealed() const { return false; }
   // Returns when the last bytes that were read reached this machine, if they came from a connection.
   virtual TimePoint GetArrivalTime() const { return {}; }
 };

@@ -51,6 +51,7 @@ struct HttpWorker {
   std::atomic<size_t> connection_count = 0;  // Includes those that are on their way to the loop.
   std::unique_ptr<HttpHandler> handler;
   std::set<HttpConnection*> connections;
+  PageSender page_sender;
   std::string date_header;
   TimePoint stop_deadline = kNever;
 };
@@ -207,11 +208,11 @@ class HttpConnection final : public ByteSource {
     std::string_view data = response.body;
     if (parser_->GetRequest().method == "HEAD") data = {};
     if (response.stream) data = co_await response.stream->Read();
-    bool sent = co_await Send(header, data);
+    bool sent = co_await Send(header, data, response.stream.get());
     while (sent && response.stream) {
       data = co_await response.stream->Read();
       if (data.empty()) break;
-      sent = co_await Send("", data);
+      sent = co_await Send("", data, response.stream.get());
     }
     co_return sent;
   }
@@ -240,13 +241,15 @@ class HttpConnection final : public ByteSource {
     co_return size != 0;
   }
 
-  Task<bool> Send(std::string_view first, std::string_view second) {
+  // `source` has just yielded `second`, if it is set.
+  Task<bool> Send(std::string_view first, std::string_view second, const ByteSource* source = nullptr) {
+    const bool is_sealed = source != nullptr && source->IsSealed() && second.size() >= kMinSealedSize;
     while (!first.empty() || !second.empty()) {
       SetTimeout(stall_timeout_);
       if (IsOverdue()) co_return false;
       watchdog_->RecordTransfer(worker_.GetTime());
       is_sending_ = true;
-      const size_t size = co_await stream_.Write(first, second);
+      const size_t size = co_await stream_.Write(first, second, is_sealed ? &worker_.page_sender : nullptr);
       is_sending_ = false;
       watchdog_->RecordTransfer(worker_.GetTime());
       if (size == 0) co_return false;

@@ -91,12 +91,12 @@ Task<size_t> SocketStream::Read(std::span<char> buffer) {
   co_return progress.size;
 }
 
-Task<size_t> SocketStream::Write(std::string_view first, std::string_view second) {
-  Progress progress = TryWrite(first, second);
+Task<size_t> SocketStream::Write(std::string_view first, std::string_view second, PageSender* page_sender) {
+  Progress progress = TryWrite(first, second, page_sender);
   while (progress.size == 0 && progress.awaited_event != 0) {
     const bool ready = co_await WaitForEvent(progress.awaited_event);
     if (!ready) break;
-    progress = TryWrite(first, second);
+    progress = TryWrite(first, second, page_sender);
   }
   co_return progress.size;
 }
@@ -156,12 +156,20 @@ SocketStream::Progress SocketStream::TryRead(std::span<char> buffer) {
   return {total_size, progress.awaited_event};
 }
 
-SocketStream::Progress SocketStream::TryWrite(std::string_view first, std::string_view second) {
+SocketStream::Progress SocketStream::TryWrite(std::string_view first, std::string_view second,
+                                              PageSender* page_sender) {
   if (tls_) return TryWriteTls(first, second);
   std::array<iovec, 2> pieces = {
       {{const_cast<char*>(first.data()), first.size()}, {const_cast<char*>(second.data()), second.size()}}};
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-  const ssize_t size = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  ssize_t size = 0;
+  if (page_sender == nullptr) {
+    size = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  } else if (first.empty()) {
+    size = page_sender->Send(socket_.get(), second);
+  } else {
+    size = ::send(socket_.get(), first.data(), first.size(), MSG_NOSIGNAL | MSG_MORE);
+  }
   if (size >= 0) return {static_cast<size_t>(size)};
   return {0, errno == EAGAIN ? uint32_t{EPOLLOUT} : 0};
 }

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/file_descriptor.h"
+#include "gateway/http/page_sender.h"
 #include "gateway/runtime/loop_executor.h"
 #include "gateway/runtime/task.h"
 #include "net/event_loop.h"
@@ -29,7 +30,8 @@ class SocketStream final : private DescriptorHandler {
   // Both yield the number of bytes transferred, or 0 at the end of the stream, after an error, or after Cancel. A read
   // always lets the loop run first, so that a fast sender cannot starve other connections.
   Task<size_t> Read(std::span<char> buffer);
-  Task<size_t> Write(std::string_view first, std::string_view second);
+  // With `page_sender`, `second` must be sealed memory.
+  Task<size_t> Write(std::string_view first, std::string_view second, PageSender* page_sender);
 
   // Returns when the kernel received the last bytes that were read. A step of the wall clock distorts it.
   TimePoint GetArrivalTime() const { return arrival_time_; }
@@ -56,7 +58,7 @@ class SocketStream final : private DescriptorHandler {
   // Returns a BIO for the socket, which reads with Receive and sends with `tls_send_flags_`.
   BIO* CreateTlsTransport();
   Progress TryRead(std::span<char> buffer);
-  Progress TryWrite(std::string_view first, std::string_view second);
+  Progress TryWrite(std::string_view first, std::string_view second, PageSender* page_sender);
   Progress TryWriteTls(std::string_view first, std::string_view second);
   Progress GetTlsProgress(int result, size_t size);
   // Returns false after Cancel.

@@ -66,6 +66,7 @@ class ObjectReader final : public ByteSource {
   Task<bool> SelectRange(ByteRange range, size_t extra_memory_size = 0);
 
   Task<std::string_view> Read() override;
+  bool IsSealed() const override { return cached_download_ != nullptr; }
 
  private:
   enum class ReadResult : uint8_t { kFound, kAbsent, kChanged };
