@@ -57,6 +57,10 @@ void AddStartCommand(CommandLine& command_line, CLI::App& parent) {
       ->allow_extra_args(false);
   command.add_option("--nodes-per-host", options.nodes_per_host, "Nodes of a rack that share a host (default 1)");
   command
+      .add_option("--auto-split", options.auto_split,
+                  "Whether a new cluster splits groups as nodes and objects are added")
+      ->capture_default_str();
+  command
       .add_option("--stand-in-voters", options.stand_in_voters,
                   "Whether a new cluster replaces evicted voters by stand-ins")
       ->capture_default_str();

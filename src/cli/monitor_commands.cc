@@ -77,8 +77,10 @@ void AddInitCommand(CommandLine& command_line) {
   command.add_option("--nodes", config.initial_node_count, "The groups are placed once this many nodes have started")
       ->required()
       ->check(CLI::Range(3, 65536));
-  command.add_option("--groups", config.group_count, "Cannot change later. Default: 17 for each node, at least 256")
+  command.add_option("--groups", config.group_count, "The initial count. Default: 17 for each node, at least 256")
       ->check(CLI::PositiveNumber);
+  command.add_option("--auto-split", config.auto_split, "Whether groups split as nodes and objects are added")
+      ->capture_default_str();
   command.add_option("--etcd-ca-file", config.etcd.ca_file, "The CA certificate that signed etcd's certificates");
   command.add_option("--etcd-certificate-file", config.etcd.certificate_file, "The monitors' client certificate");
   command.add_option("--etcd-key-file", config.etcd.key_file, "The key of that certificate");

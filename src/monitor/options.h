@@ -85,6 +85,15 @@ struct MonitorOptions {
   Duration noisy_pause = 24ms;
   Duration handoff_interval = 10s;
 
+
+  // SplitPolicy.
+  bool splits_automatically = false;  // Config::auto_split.
+  uint32_t groups_per_node = 33;      // So a node has about 100 copies.
+  uint64_t max_group_object_count = 3'000'000;
+  uint32_t max_copies_for_split = 500;  // No group of a node with this many is split.
+  Duration split_interval = 1s;
+  size_t splits_per_epoch = 256;
+
   // Failure policy.
   Duration eviction_delay = 30s;
   // A group with an evicted target gets a metadata-only third voter, so that a second failure costs a failover and not

@@ -69,6 +69,7 @@ Status PlanCluster(const fs::path& directory, const ClusterOptions& options, Clu
             .gateway_key_file = directory / "gateway.key",
             .group_count = options.group_count.value_or(layout.node_count * kDefaultGroupsPerNode),
             .initial_node_count = layout.node_count,
+            .auto_split = options.auto_split,
             .stand_in_voters = options.stand_in_voters,
             .injection = Config::Injection{.serial_steps = options.serial_steps,
                                            .eviction_delay_us = options.eviction_delay_ms * 1000}};

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/config/config.h"
 #include "testbed/cluster_layout.h"
 #include "testbed/fault.h"
 
@@ -31,6 +32,7 @@ struct ClusterOptions {
   uint8_t serial_steps = 0;
   uint32_t eviction_delay_ms = 0;
   bool stand_in_voters = true;
+  bool auto_split = kDefaultAutoSplit;
 
   bool with_gateway = false;
   // Replaces a stopped cluster in the directory if that one was disposable too.

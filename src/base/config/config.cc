@@ -154,6 +154,7 @@ Result<Config> ReadSettings(const toml::table& table, const fs::path& path) {
   root.ReadMilliseconds("busy_poll_ms", config.busy_poll_us);
   root.ReadBoolean("takeover", config.takeover);
   root.ReadBoolean("forward_uploads", config.forward_uploads);
+  root.ReadBoolean("auto_split", config.auto_split);
   root.ReadBoolean("stand_in_voters", config.stand_in_voters);
   // `kaskade init` of release 0244dab wrote these keys into every file. They have no effect.
   bool unused_flag = false;
@@ -252,6 +253,7 @@ Status SaveConfig(const Config& config, const fs::path& path) {
     root.insert("tombstone_retention_entries", config.tombstone_retention_entries);
   }
   if (!config.forward_uploads) root.insert("forward_uploads", false);
+  if (config.auto_split != kDefaultAutoSplit) root.insert("auto_split", config.auto_split);
   if (!config.takeover) root.insert("takeover", false);
   if (config.busy_poll_us != 0) root.insert("busy_poll_ms", config.busy_poll_us / 1000.0);
   InsertPath(root, "client_key_file", config.client_key_file, directory);

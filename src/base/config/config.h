@@ -13,6 +13,10 @@ namespace kaskade {
 
 using SecretKey = std::array<uint8_t, 32>;
 
+// Automatic splits let a cluster grow beyond its initial group count without an operator. They are off by default until
+// fault campaigns with splits have passed on real processes (journal/split-policy.md).
+inline constexpr bool kDefaultAutoSplit = false;
+
 // The contents of kaskade.toml, which every process of a cluster and its clients share. Paths in the file are relative
 // to the file; here they are absolute.
 struct Config {
@@ -29,6 +33,7 @@ struct Config {
   // The monitors place `group_count` groups once `initial_node_count` nodes have booted.
   uint32_t group_count = 0;
   uint32_t initial_node_count = 0;
+  bool auto_split = kDefaultAutoSplit;  // Whether they split groups as nodes and objects are added.
 
   bool takeover = true;         // GroupOptions::starts_takeovers and MonitorOptions::uses_takeovers.
   bool stand_in_voters = true;  // MonitorOptions::stand_in_voters.

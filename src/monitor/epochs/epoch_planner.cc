@@ -200,6 +200,7 @@ void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
            (!builder.GetSettings().maintenance && reports_.GetTimeSinceChange(voter) >= options_.eviction_delay);
   });
   UpdateStandIns(builder, options_, may_move_data);
+  split_policy_.PlanSplits(builder, may_move_data);
   PlanTargetChanges(builder);
   KeepFormerLearners(builder);
 }
@@ -224,7 +225,7 @@ bool EpochPlanner::IsBalanced() {
     if (state_.ledgers[node].is_joining && state_.map.nodes[node].up && !state_.map.settings.maintenance) return false;
   }
   EpochBuilder trial(state_);
-  return !state_.map.groups.empty() && PlanTargetChanges(trial);
+  return !state_.map.groups.empty() && split_policy_.IsSettled(state_) && PlanTargetChanges(trial);
 }
 
 }  // namespace kaskade

@@ -7,6 +7,7 @@
 #include "monitor/boot_registry.h"
 #include "monitor/epochs/epoch_builder.h"
 #include "monitor/placement/node_policy.h"
+#include "monitor/placement/split_policy.h"
 #include "monitor/placement/term_requests.h"
 #include "monitor/placement/voter_changes.h"
 #include "monitor/placement/witness_policy.h"
@@ -72,6 +73,7 @@ class EpochPlanner {
   BootRegistry& boots_;
   NodePolicy node_policy_;
   WitnessPolicy witness_policy_;
+  SplitPolicy split_policy_{options_, clock_, reports_};
   RowChangeQueue row_changes_;
   TermRequestQueue term_requests_;
 

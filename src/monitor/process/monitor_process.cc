@@ -47,6 +47,7 @@ MonitorOptions MakeMonitorOptions(const Config& config, uint32_t index) {
                          .placement_seed = ReadEnvironmentNumber<uint64_t>("KASKADE_PLACEMENT_SEED"),
                          .initial_primary = ReadEnvironmentNumber<NodeId>("KASKADE_INITIAL_PRIMARY").value_or(kNoNode),
                          .uses_takeovers = config.takeover,
+                         .splits_automatically = config.auto_split,
                          .stand_in_voters = config.stand_in_voters};
   if (injection.eviction_delay_us != 0) options.eviction_delay = std::chrono::microseconds(injection.eviction_delay_us);
   return options;
