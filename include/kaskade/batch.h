@@ -66,7 +66,7 @@ struct KeyCondition {
     kAbsent,
     kPresent,
     kVersionEquals,
-    // No write later than `version`, which may be that of any key of the group, has put or deleted the key. It also
+    // No write later than `version`, which may be that of any key with its hash, has put or deleted the key. It also
     // fails for an absent key once the group has purged tombstones that are later than `version`.
     kUnchangedSince,
     // These fail for an absent key. To compare whole tags, give them a fixed size or a terminator.

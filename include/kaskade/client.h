@@ -67,7 +67,8 @@ struct ListPage {
 };
 
 struct KeyLocation {
-  // Of two writes to keys of one group, the one that commits later has the greater version.
+  // Of two writes to keys of one group, the one that commits later has the greater version. A split may end the
+  // group at any time, so only keys with one hash always share a group.
   uint32_t group = 0;
   // 0 unless an operator has accepted the loss of the group's copies. Then writes whose version has a lower term may be
   // missing, and all later writes have this term or a higher one.

@@ -85,7 +85,6 @@ struct MonitorOptions {
   Duration noisy_pause = 24ms;
   Duration handoff_interval = 10s;
 
-
   // SplitPolicy.
   bool splits_automatically = false;  // Config::auto_split.
   uint32_t groups_per_node = 33;      // So a node has about 100 copies.

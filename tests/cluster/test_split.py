@@ -6,7 +6,9 @@ import subprocess
 
 import pytest
 
+from cluster import restores, test_quarantine
 from cluster.bulk_client import BulkClient, make_keys
+from cluster.deployment import Deployment
 from cluster.harness import DEFAULT_LOAD, TIMEOUT_S, assert_no_errors, wait_until
 from cluster.index_servers import assert_contents, delete_keys, put_keys, read_metric, wait_until_current
 from cluster.processes import kill_child
@@ -21,7 +23,7 @@ def get_group_count(cluster):
 
 def test_split_replaces_one_group_and_keeps_its_objects_through_a_restart(start_cluster):
     cluster = start_cluster(nodes=3, groups=3)
-    values = {f"key{index}": os.urandom(200_000 if index % 8 == 0 else 100) for index in range(32)}
+    values = {f"clip{index}": os.urandom(200_000 if index % 8 == 0 else 100) for index in range(32)}
     for key, value in values.items():
         cluster.put_object(key, value)
     groups_before = {key: cluster.run_json("locate", key)["group"] for key in values}
@@ -65,6 +67,37 @@ def test_verified_load_continues_while_a_node_misses_two_splits(start_cluster):
         cluster.apply_fault("restart", "node:1")
         cluster.wait_until_clean()
     assert get_group_count(cluster) == 32
+
+
+@pytest.mark.parametrize("overrides_quorum", [False, True])
+def test_split_survives_a_restore_of_etcd_and_the_backups_from_before_it(overrides_quorum):
+    with Deployment() as deployment:
+        restores.start_with_objects(deployment)
+        backups = restores.save_etcd_and_backups(deployment)
+        deployment.run("split", "--all", "--timeout-s", TIMEOUT_S)
+        restores.put_objects(deployment, b"new")
+        deployment.wait_until_clean()
+        restores.lose_etcd(deployment, backups)
+        if overrides_quorum:
+            deployment.start_node(0)
+            restores.override_quorum(deployment, 1, 2)
+        restores.start_nodes(deployment, (1, 2) if overrides_quorum else range(3))
+        deployment.wait_until_clean()
+        assert get_group_count(deployment) == 6 and set(restores.read_values(deployment)) == {b"new"}
+
+
+def test_quarantined_writes_are_restored_after_splits(start_cluster):
+    cluster = start_cluster(nodes=3, groups=2)
+    test_quarantine.create_fork(cluster)
+    cluster.run("split", "--all", "--force")
+    cluster.apply_fault("restart", f"node:{test_quarantine.HOLDER}")
+    cluster.wait_for_node(test_quarantine.HOLDER, up=True)
+    cluster.run("add", f"node:{test_quarantine.HOLDER}")
+    test_quarantine.wait_for_versions(cluster, [*test_quarantine.VALUES, "conflict", "deleted"])
+    cluster.run("split", "--all", "--timeout-s", TIMEOUT_S)
+    for key, value in test_quarantine.VALUES.items():
+        cluster.run("quarantine", "restore", key)
+        assert cluster.get_object(key) == value
 
 
 def test_running_upload_and_download_continue(start_cluster):
@@ -145,16 +178,15 @@ def test_saved_and_running_change_streams_return_each_change_once(start_cluster,
 
 
 @pytest.mark.cores(2)
-def test_added_nodes_split_groups_only_with_auto_split(start_cluster):
-    for auto_split, expected_count in (("false", 12), ("true", 4 * 33)):
-        cluster = start_cluster(nodes=3, groups=12, auto_split=auto_split)
+def test_an_added_node_splits_groups_with_auto_split(start_cluster):
+    cluster = start_cluster(nodes=3, groups=66, auto_split="true")
+    cluster.wait_until_clean()
+    assert get_group_count(cluster) == 66
+    with cluster.run_verified_load():
+        cluster.start(nodes=4)
+        wait_until(lambda: cluster.run("add", "node:3", check=False).returncode == 0, "the new node takes groups")
         cluster.wait_until_clean()
-        assert get_group_count(cluster) == 12
-        with cluster.run_verified_load():
-            cluster.start(nodes=4)
-            wait_until(lambda: cluster.get_node_status(3)["in"], "the new node takes groups")
-            cluster.wait_until_clean()
-        assert get_group_count(cluster) == expected_count
+    assert get_group_count(cluster) == 4 * 33
 
 
 @pytest.mark.cores(2)

@@ -6,12 +6,14 @@
 #include "base/status.h"
 #include "bench/affected_groups.h"
 #include "bench/periodic_thread.h"
+#include "map/hash_range.h"
 
 namespace kaskade {
 namespace {
 
 constexpr Duration kPollPause = 100ms;
 constexpr Duration kPollTimeout = 300ms;
+constexpr Duration kSplitTimeout = 60s;
 // Counters are read from a few nodes at a time, since waking 1,000 at once would stall a machine that runs them all.
 constexpr size_t kCounterPollNodeCount = 25;
 constexpr Duration kCounterPollPause = 25ms;
@@ -76,6 +78,8 @@ ClusterRecord ClusterObserver::FinishRecording() {
   RecordFinalPlacement();
   const std::lock_guard lock(mutex_);
   prober_ = nullptr;
+  record_.tree = map_.groups.GetTree();
+  record_.max_group_depth = record_.tree.GetDepth(map_.groups.GetIds().back());
   std::ranges::stable_sort(record_.faults, {}, &FaultRecord::planned_ns);
   return record_;
 }
@@ -90,9 +94,11 @@ bool ClusterObserver::HasNodes(const std::vector<NodeId>& nodes) const {
   return std::ranges::none_of(nodes, [&](NodeId node) { return map_.GetNode(node).address.empty(); });
 }
 
-std::vector<AffectedGroup> ClusterObserver::ListAffectedGroups(const std::vector<NodeId>& nodes) const {
-  const std::lock_guard lock(mutex_);
-  return FindAffectedGroups(map_, nodes);
+Status ClusterObserver::SplitGroups(const std::vector<AffectedGroup>& groups) {
+  std::vector<GroupId> ids(groups.size());
+  std::ranges::transform(groups, ids.begin(), &AffectedGroup::group);
+  ReplaceFormerGroups(CopyMap(), ids);
+  return admin_->CallMonitor({{"command", "split"}, {"group_ids", ids}, {"force", true}}, kSplitTimeout).status();
 }
 
 Result<uint32_t> ClusterObserver::GetLeader() const {
@@ -145,11 +151,12 @@ void ClusterObserver::RecordChanges(const MapDelta& delta) {
   }
   for (const RowChange& change : delta.rows) RecordMove(change, time_ns);
   for (const auto& [group, row] : delta.rows) {
-    if (row.term == map_.groups[group].term) continue;
-    const bool primary_changed = row.primary != map_.groups[group].primary;
+    const std::optional<GroupId> leaf = map_.groups.FindCoveringLeaf(group);
+    if (!leaf || row.term == map_.groups[*leaf].term) continue;
+    const bool primary_changed = row.primary != map_.groups[*leaf].primary;
     if (primary_changed && record_.faults_inferred) {
       std::erase_if(primary_losses_, [&](const auto& loss) { return loss.first + kMaxTakeoverLeadNs < time_ns; });
-      primary_losses_.emplace_back(time_ns, map_.groups[group].primary.node);
+      primary_losses_.emplace_back(time_ns, map_.groups[*leaf].primary.node);
     }
     record_.term_events.push_back(
         {time_ns, group, row.term, primary_changed, primary_changed && prober_->ProbeNewPrimary(group)});
@@ -273,8 +280,10 @@ ClusterObserver::CatchUpGoals ClusterObserver::QueryGoals(const FaultRecord& fau
   {
     const std::lock_guard lock(mutex_);
     for (const AffectedGroup& affected : fault.groups) {
-      const Member primary = map_.groups[affected.group].primary;
-      if (map_.IsLive(primary)) requests[primary.node].push_back(affected.group);
+      for (const GroupId leaf : map_.groups.ListLeaves(affected.group)) {
+        const Member primary = map_.groups[leaf].primary;
+        if (map_.IsLive(primary)) requests[primary.node].push_back(leaf);
+      }
     }
   }
   CatchUpGoals goals;
@@ -287,20 +296,24 @@ ClusterObserver::CatchUpGoals ClusterObserver::QueryGoals(const FaultRecord& fau
 bool ClusterObserver::HasReachedGoals(const FaultRecord& fault, const CatchUpGoals& goals) {
   std::map<NodeId, std::vector<GroupId>> requests;
   std::ptrdiff_t expected_count = 0;
+  CatchUpGoals leaf_goals;
   {
     const std::lock_guard lock(mutex_);
     if (std::ranges::any_of(fault.nodes, [&](NodeId node) { return !map_.GetNode(node).up; })) return false;
     for (const auto& [group, goal] : goals) {
-      for (const NodeId node : map_.groups[group].targets) {
-        if (!Contains(fault.nodes, node)) continue;
-        requests[node].push_back(group);
-        ++expected_count;
+      for (const GroupId leaf : map_.groups.ListLeaves(group)) {
+        leaf_goals[leaf] = goal;
+        for (const NodeId node : map_.groups[leaf].targets) {
+          if (!Contains(fault.nodes, node)) continue;
+          requests[node].push_back(leaf);
+          ++expected_count;
+        }
       }
     }
   }
   for (const auto& [node, reply] : admin_->InspectNodes(requests, kPollTimeout)) {
     expected_count -= std::ranges::count_if(reply.groups, [&](const GroupInspection& inspection) {
-      return goals.contains(inspection.group) && inspection.commit_index >= goals.at(inspection.group);
+      return leaf_goals.contains(inspection.group) && inspection.commit_index >= leaf_goals.at(inspection.group);
     });
   }
   return expected_count == 0;

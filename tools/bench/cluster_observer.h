@@ -27,7 +27,8 @@ class ClusterObserver {
 
   ClusterMap CopyMap() const;
   bool HasNodes(const std::vector<NodeId>& nodes) const;
-  std::vector<AffectedGroup> ListAffectedGroups(const std::vector<NodeId>& nodes) const;
+  // Splits the present leaves of `groups`, also if they are not clean.
+  Status SplitGroups(const std::vector<AffectedGroup>& groups);
   // Returns the latest known leader without a request, so that a fault is not delayed.
   Result<uint32_t> GetLeader() const;
   // Reads the counters of `nodes` out of turn, since a fault is about to make them unreachable.

@@ -83,16 +83,28 @@ void FaultDriver::RunSchedule(uint64_t load_start_ns, const std::stop_token& sto
       const Fault& fault = faults[prepared.size()].fault;
       FaultRecord& record =
           prepared.emplace_back(FaultRecord{.planned_ns = next_ns, .fault = fault, .nodes = ResolveNodes(fault)});
-      record.groups = observer_.ListAffectedGroups(record.nodes);
+      const ClusterMap map = observer_.CopyMap();
+      record.groups = FindAffectedGroups(map, record.nodes);
+      if (fault.action == FaultAction::kSplit && record.groups.size() > fault.split_count)
+        record.groups.resize(fault.split_count);
       observer_.RequestCounters(record.nodes);
-      prober_.ProbeFault(record);
+      prober_.ProbeFault(record, map);
     } else {
       Launch(std::move(prepared[index++]));
     }
   }
 }
 
+void FaultDriver::LaunchSplit(FaultRecord record) {
+  record.injected_ns = ReadClockNs();
+  observer_.AddFault(record);
+  completions_.emplace_back(std::async(std::launch::async, [this, record = std::move(record)] {
+    RecordStatus(record.fault, observer_.SplitGroups(record.groups));
+  }));
+}
+
 void FaultDriver::Launch(FaultRecord record) {
+  if (record.fault.action == FaultAction::kSplit) return LaunchSplit(std::move(record));
   if (!layout_) {
     record.injected_ns = record.planned_ns;
     const std::lock_guard lock(mutex_);

@@ -42,6 +42,7 @@ class FaultDriver {
   // Call it for the faults in their order, since it counts the nodes that they add.
   std::vector<NodeId> ResolveNodes(const Fault& fault);
   void Launch(FaultRecord record);
+  void LaunchSplit(FaultRecord record);
   Status Execute(const ClusterLayout& layout, FaultRecord record, const std::vector<Component>& components,
                  std::promise<void>& injected);
   void CheckProcesses(const ClusterLayout& layout, const std::vector<Component>& components);

@@ -90,6 +90,8 @@ class FaultAnalysis {
   };
 
   bool IsInWindow(uint64_t time_ns) const { return time_ns >= fault_.injected_ns && time_ns < end_ns_; }
+  // Returns the index of `group` or of its ancestor.
+  size_t FindGroupIndex(GroupId group) const;
   void AddSample(const Sample& sample);
   void AddToNewPrimaries(const Sample& sample);
   // With `generator`, only its requests count.
@@ -110,7 +112,9 @@ class FaultAnalysis {
   const FaultRecord& fault_;
   uint64_t end_ns_ = kNeverNs;
   std::optional<uint64_t> clean_ns_;
+  // Those that this or a simultaneous fault affects, as they were before it, and last one for all others.
   std::vector<Group> groups_;
+  boost::unordered_flat_map<GroupId, size_t> group_indexes_;
   Histogram unaffected_writes_;
   WaitHistograms until_clean_;
   WaitHistograms available_;  // Of the load in all groups that are not excused, from kSettleTimeNs after the fault.
@@ -118,11 +122,7 @@ class FaultAnalysis {
 };
 
 FaultAnalysis::FaultAnalysis(const Workload& workload, const RunRecord& record, size_t index)
-    : workload_(workload),
-      record_(record),
-      cluster_(record.cluster),
-      fault_(cluster_.faults[index]),
-      groups_(cluster_.group_count) {
+    : workload_(workload), record_(record), cluster_(record.cluster), fault_(cluster_.faults[index]) {
   FaultState before;
   FaultState after;
   for (const FaultRecord& other : cluster_.faults) {
@@ -130,18 +130,21 @@ FaultAnalysis::FaultAnalysis(const Workload& workload, const RunRecord& record, 
     if (other.planned_ns <= fault_.planned_ns) after.Apply(other);
     if (other.planned_ns > fault_.planned_ns) end_ns_ = std::min(end_ns_, other.injected_ns);
     if (other.planned_ns != fault_.planned_ns) continue;
-    for (const AffectedGroup& affected : other.groups) groups_[affected.group].affected_by_any = true;
+    for (const AffectedGroup& affected : other.groups)
+      group_indexes_.try_emplace(affected.group, group_indexes_.size());
   }
+  groups_.assign(group_indexes_.size(), {.affected_by_any = true});
+  groups_.emplace_back();
   end_ns_ = std::max(end_ns_, fault_.injected_ns);
   for (const AffectedGroup& affected : fault_.groups) {
-    Group& group = groups_[affected.group];
+    Group& group = groups_[FindGroupIndex(affected.group)];
     group.affected = &affected;
     group.generator_waits.resize(record.generator_count);
     group.excused = after.IsExcused(affected.group, affected.members);
     group.was_excused = before.IsExcused(affected.group, affected.members);
   }
   for (const TermEvent& event : cluster_.term_events) {
-    Group& group = groups_[event.group];
+    Group& group = groups_[FindGroupIndex(event.group)];
     if (group.affected == nullptr || !IsInWindow(event.time_ns)) continue;
     group.peered = true;
     if (event.primary_changed && event.probed && !group.excused) group.new_primaries.emplace_back(&event, std::nullopt);
@@ -149,12 +152,18 @@ FaultAnalysis::FaultAnalysis(const Workload& workload, const RunRecord& record, 
   clean_ns_ = FindCleanTime();
 }
 
+size_t FaultAnalysis::FindGroupIndex(GroupId group) const {
+  while (!group_indexes_.contains(group) && !cluster_.tree.IsRoot(group)) group = cluster_.tree.GetParent(group);
+  const auto found = group_indexes_.find(group);
+  return found != group_indexes_.end() ? found->second : group_indexes_.size();
+}
+
 void FaultAnalysis::AddSample(const Sample& sample) {
   const Operation& operation = sample.operation;
   if (!sample.IsMeasured() || operation.end_ns < fault_.injected_ns) return;
   AddToNewPrimaries(sample);
   const uint64_t scheduled_ns = sample.GetScheduledNs();
-  Group& group = groups_[sample.group];
+  Group& group = groups_[FindGroupIndex(sample.group)];
   if (operation.IsWrite()) {
     group.had_waiting_write |= scheduled_ns <= fault_.injected_ns;
     if (!sample.HasFailed()) group.first_write_ns = std::min(group.first_write_ns, operation.end_ns);
@@ -182,7 +191,8 @@ void FaultAnalysis::AddSample(const Sample& sample) {
 
 void FaultAnalysis::AddToNewPrimaries(const Sample& sample) {
   if (!sample.operation.IsWrite()) return;
-  for (auto& [event, first_write_ns] : groups_[sample.group].new_primaries) {
+  for (auto& [event, first_write_ns] : groups_[FindGroupIndex(sample.group)].new_primaries) {
+    if (!cluster_.tree.IsAncestorOrSelf(event->group, sample.group)) continue;
     if (sample.term >= event->term) {
       first_write_ns = std::min(first_write_ns.value_or(kNeverNs), sample.operation.end_ns);
     } else if (sample.HasFailed() && !first_write_ns) {
@@ -312,7 +322,7 @@ MissedWrites FaultAnalysis::ComputeMissedWrites() const {
   for (const Sample& sample : record_.samples) {
     const Operation& operation = sample.operation;
     if (!operation.IsWrite() || operation.outcome != Operation::Outcome::kOk || operation.end_ns > return_ns ||
-        groups_[sample.group].affected == nullptr) {
+        groups_[FindGroupIndex(sample.group)].affected == nullptr) {
       continue;
     }
     const Sample*& newest = newest_writes[operation.key];
@@ -321,7 +331,7 @@ MissedWrites FaultAnalysis::ComputeMissedWrites() const {
   MissedWrites missed;
   for (const auto& [key, sample] : newest_writes) {
     const Operation& operation = sample->operation;
-    for (const NodeId node : groups_[sample->group].affected->members) {
+    for (const NodeId node : groups_[FindGroupIndex(sample->group)].affected->members) {
       const auto absence = absent_since_ns.find(node);
       if (absence == absent_since_ns.end() || absence->second > operation.end_ns) continue;
       ++missed.key_count;

@@ -56,6 +56,7 @@ void FaultState::Apply(const Fault& fault, Component component) {
     case kSnapshot:
     case kRollback:
     case kCorrupt:
+    case kSplit:
     case kNone:
       break;
   }

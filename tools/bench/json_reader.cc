@@ -91,6 +91,13 @@ std::vector<uint64_t> JsonReader::ReadIntegerArray(const std::string& name, uint
   return field->get<std::vector<uint64_t>>();
 }
 
+std::optional<bool> JsonReader::ReadBoolean(const std::string& name) {
+  const json* value = FindField(name);
+  if (value == nullptr) return std::nullopt;
+  if (!value->is_boolean()) FailValue(GetPath(name), *value, "true or false");
+  return value->get<bool>();
+}
+
 std::optional<std::string> JsonReader::ReadString(const std::string& name) {
   const json* value = FindField(name);
   if (value == nullptr) return std::nullopt;

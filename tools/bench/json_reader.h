@@ -25,6 +25,7 @@ class JsonReader {
   // Each returns nothing if the field is absent.
   std::optional<double> ReadNumber(const std::string& name, double minimum, double maximum);
   std::optional<uint64_t> ReadInteger(const std::string& name, uint64_t minimum, uint64_t maximum);
+  std::optional<bool> ReadBoolean(const std::string& name);
   std::optional<std::string> ReadString(const std::string& name);
   // Returns no elements if the field is absent.
   std::vector<uint64_t> ReadIntegerArray(const std::string& name, uint64_t minimum, uint64_t maximum);

@@ -21,19 +21,21 @@ std::optional<uint32_t> KeySpace::ParseName(std::string_view name) const {
   return ParseUnsigned<uint32_t>(name.substr(prefix_.size()), /*base=*/16);
 }
 
-GroupId KeySpace::GetGroup(const ClusterMap& map, uint32_t key) const {
-  return map.GetGroupOfKey(native_prefix_ + GetName(key));
-}
-
+// The keys alternate between the halves of their group, so that its probes reach both children of a split.
 std::map<GroupId, ProbeKeys> KeySpace::FindProbeKeys(const ClusterMap& map) const {
+  constexpr size_t kKeysPerHalf = std::tuple_size_v<ProbeKeys> / 2;
+  const GroupTree tree = map.groups.GetTree();
   std::map<GroupId, ProbeKeys> keys;
-  boost::unordered_flat_map<GroupId, size_t> counts;
-  size_t incomplete_count = map.groups.GetCount();
-  for (uint32_t key = uint32_t{1} << 31; incomplete_count > 0; ++key) {
-    const GroupId group = GetGroup(map, key);
-    if (counts[group] == std::tuple_size_v<ProbeKeys>) continue;
-    keys[group][counts[group]++] = key;
-    if (counts[group] == std::tuple_size_v<ProbeKeys>) --incomplete_count;
+  boost::unordered_flat_map<GroupId, size_t> counts;  // By child.
+  size_t incomplete_count = 2 * map.groups.GetCount();
+  for (uint32_t key = uint32_t{1} << 31; incomplete_count > 0 && key != 0; ++key) {
+    const uint64_t hash = GetHash(key);
+    const GroupId group = map.GetGroupOfHash(hash);
+    const GroupId child = tree.GetGroupAtDepth(hash, tree.GetDepth(group) + 1);
+    size_t& count = counts[child];
+    if (count == kKeysPerHalf) continue;
+    keys[group][(2 * count) + (child - tree.GetChild(group, 0))] = key;
+    if (++count == kKeysPerHalf) --incomplete_count;
   }
   return keys;
 }

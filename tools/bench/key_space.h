@@ -41,7 +41,6 @@ class KeySpace {
   // The inverse of GetName.
   std::optional<uint32_t> ParseName(std::string_view name) const;
   uint64_t GetHash(uint32_t key) const { return HashKey(native_prefix_ + GetName(key)); }
-  GroupId GetGroup(const ClusterMap& map, uint32_t key) const;
 
   // Returns the probe keys of each group of `map`.
   std::map<GroupId, ProbeKeys> FindProbeKeys(const ClusterMap& map) const;

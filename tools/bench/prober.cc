@@ -23,8 +23,9 @@ Prober::Prober(LoadGenerator& generator, Forwarder forward, const ProbeSettings&
       keys_(generator.GetKeys().FindProbeKeys(map)),
       random_(seed) {}
 
-void Prober::ProbeFault(FaultRecord& fault) {
+void Prober::ProbeFault(FaultRecord& fault, const ClusterMap& map) {
   const std::lock_guard lock(mutex_);
+  if (keys_.size() != map.groups.GetCount()) keys_ = generator_.GetKeys().FindProbeKeys(map);
   std::vector<AffectedGroup>& groups = fault.groups;
   const double standard_interval_ms =
       settings_.interval_factor * (groups.size() > kMaxDenseGroupCount ? kSampledIntervalMs : kDenseIntervalMs);
@@ -60,7 +61,7 @@ void Prober::ProbeFault(FaultRecord& fault) {
 bool Prober::ProbeNewPrimary(GroupId group) {
   const std::lock_guard lock(mutex_);
   const uint64_t now_ns = ReadClockNs();
-  if (now_ns >= generator_.GetLoadEndNs()) return false;
+  if (now_ns >= generator_.GetLoadEndNs() || !keys_.contains(group)) return false;
   if (now_ns < groups_[group].affected_until_ns) {
     if (now_ns >= groups_[group].probed_until_ns) return false;
     // After a failover shorter than the probe interval, no write may be waiting for the new primary.

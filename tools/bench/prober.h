@@ -18,7 +18,8 @@ class Prober {
          uint64_t seed);
 
   // Probes all or a sample of the groups of `fault` from now until some time after it, and marks those that it probes.
-  void ProbeFault(FaultRecord& fault);
+  // `map` must have those groups.
+  void ProbeFault(FaultRecord& fault, const ClusterMap& map);
 
   // Call when `group` has a new primary. Outside the probes of a fault, such as when a primary is handed back after a
   // probation, it sends a few probes. Returns whether a probe measures when the new primary serves.

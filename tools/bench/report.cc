@@ -174,8 +174,9 @@ uint64_t ComputeLagP99Ns(const RunRecord& record) {
 
 void AssignGroups(RunRecord& record) {
   const KeySpace keys(record.run_id, record.native_key_prefix);
-  const ClusterMap map{.groups = LeafTable(std::vector<GroupRow>(record.cluster.group_count))};
-  for (Sample& sample : record.samples) sample.group = keys.GetGroup(map, sample.operation.key);
+  const auto depth = static_cast<int>(record.cluster.max_group_depth);
+  for (Sample& sample : record.samples)
+    sample.group = record.cluster.tree.GetGroupAtDepth(keys.GetHash(sample.operation.key), depth);
 }
 
 Json BuildGeneratorReport(const Workload& workload, const RunRecord& record) {

@@ -44,7 +44,7 @@ class ReportTest : public testing::Test {
   Json Build() const { return BuildReport(workload_, record_, {}); }
 
   Workload workload_ = *ParseWorkload(R"({"load": {"duration_s": 20, "ops_per_s": 1, "mix": {"get": 1}}})");
-  RunRecord record_{.load_end_ns = 20'000 * kMs, .cluster = {.node_count = 8, .group_count = 3}};
+  RunRecord record_{.load_end_ns = 20'000 * kMs, .cluster = {.node_count = 8, .group_count = 3, .tree = {3}}};
 };
 
 TEST_F(ReportTest, StallIsEachAffectedGroupsLongestWaitInTheWindow) {

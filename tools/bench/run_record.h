@@ -56,7 +56,7 @@ struct Sample {
   uint32_t lag_us = 0;        // From its scheduled start to its submission.
   uint32_t range_offset = 0;  // For kRangeRead.
   Term term = 0;              // In which an acknowledged write was applied; 0 through S3.
-  GroupId group = 0;          // Filled in after the run.
+  GroupId group = 0;          // At ClusterRecord::max_group_depth. Filled in after the run.
   Purpose purpose = Purpose::kLoad;
   StatusCode code = StatusCode::kOk;
   uint16_t generator = 0;  // Filled in by the merge.
@@ -162,7 +162,9 @@ struct ClockObservation {
 // What generator 0 observes of the cluster.
 struct ClusterRecord {
   uint32_t node_count = 0;
-  uint32_t group_count = 0;
+  uint32_t group_count = 0;  // At the start.
+  GroupTree tree;
+  uint32_t max_group_depth = 0;  // At the end.
   uint8_t serial_steps = 0;
   bool faults_inferred = false;     // `faults` were derived from the map.
   std::vector<FaultRecord> faults;  // This and the following are in time order.

@@ -35,6 +35,7 @@ void ReadCluster(JsonReader& reader, ClusterOptions& cluster) {
   cluster.node_count = reader.ReadInteger("nodes", 1, kMaxLocalNodeCount);
   cluster.rack_count = reader.ReadInteger("racks", 1, kMaxLocalNodeCount);
   cluster.group_count = reader.ReadInteger("groups", 1, UINT32_MAX);
+  cluster.auto_split = reader.ReadBoolean("auto_split").value_or(cluster.auto_split);
   cluster.index_server_count = reader.ReadInteger("index_servers", 0, kMaxLocalIndexServerCount);
   cluster.index_memory_mb = reader.ReadInteger("index_memory_mb", 16, 1 << 20);
   cluster.sync_delay_us = ReadDelay(reader, "sync_delay_ms");
@@ -108,7 +109,7 @@ void ReadFault(JsonReader& reader, Workload& workload) {
   reader.Require({"at_s", "action"});
   const std::string action = reader.ReadString("action").value_or("");
   const bool adds_nodes = action == GetActionName(FaultAction::kAddNodes);
-  reader.Require({adds_nodes ? "count" : "target"});
+  if (action != GetActionName(FaultAction::kSplit)) reader.Require({adds_nodes ? "count" : "target"});
   const double at_s = reader.ReadNumber("at_s", 0, kMaxSeconds).value_or(0);
   Result<Fault> fault =
       ParseFault(action, reader.ReadString("target").value_or("all"), reader.ReadString("direction").value_or(""));
@@ -117,6 +118,8 @@ void ReadFault(JsonReader& reader, Workload& workload) {
     fault->added_node_count = reader.ReadInteger("count", 1, kMaxLocalNodeCount).value_or(1);
   } else if (fault->action == FaultAction::kSlowDisk) {
     fault->sync_delay_us = ReadDelay(reader, "sync_delay_ms").value_or(fault->sync_delay_us);
+  } else if (fault->action == FaultAction::kSplit) {
+    fault->split_count = reader.ReadInteger("count", 1, UINT32_MAX).value_or(fault->split_count);
   } else if (fault->action == FaultAction::kSlowNetwork) {
     fault->network_delay_us = ReadDelay(reader, "network_delay_ms").value_or(fault->network_delay_us);
   } else if (fault->action == FaultAction::kLimitLink) {

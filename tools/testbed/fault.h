@@ -32,6 +32,7 @@ enum class FaultAction : uint8_t {
   kAgeStore,
   kStealCpu,
   kAddNodes,
+  kSplit,
 };
 
 struct FaultTarget {
@@ -52,6 +53,7 @@ struct Fault {
   uint32_t sync_delay_us = 1'000'000;   // For kSlowDisk; 0 restores the cluster's delay.
   uint64_t seed = 0;                    // For kCorrupt and kPowerLoss.
   uint32_t network_delay_us = 100'000;  // For kSlowNetwork; 0 restores the cluster's delay.
+  uint32_t split_count = UINT32_MAX;    // For kSplit: the most groups, of which it takes the widest.
   uint32_t link_kbit_per_s = 10'000;    // For kLimitLink; 0 ends the limit.
   uint32_t steal_permille = 200;        // For kStealCpu; 0 ends it.
   uint32_t mean_pause_us = 20'000;      // For kStealCpu.

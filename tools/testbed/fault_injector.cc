@@ -151,6 +151,8 @@ Status ApplyAction(const ClusterLayout& layout, const Fault& fault, std::span<co
   switch (fault.action) {
     case kNone:
       return {};
+    case kSplit:
+      return {StatusCode::kInvalidArgument, "split is an action of workloads; on a running cluster use kaskade split"};
     case kKill:
       SendSignal(layout, components, SIGKILL);
       return {};

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "monitor/placement/group_split.h"
+#include "monitor/placement/split_policy.h"
 #include "support/monitor/test_cluster.h"
 
 namespace kaskade {
@@ -13,9 +15,8 @@ class SplitTest : public testing::Test {
  protected:
   static constexpr uint32_t kRootCount = 12;
 
-  void Start(bool splits_automatically, ClusterVersion version = ClusterVersion::kUpgradedClients) {
+  void Start(bool splits_automatically) {
     cluster_.options.splits_automatically = splits_automatically;
-    cluster_.options.initial_settings.SetVersion(version);
     cluster_.StartAll();
     cluster_.RunFor(30s);
   }
@@ -87,15 +88,21 @@ TEST_F(SplitTest, CommandChangesNothingIfAnyGroupIsUnknownOrNotClean) {
 }
 
 TEST_F(SplitTest, NothingSplitsBelowClusterVersion3) {
-  cluster_.count_group = [](GroupId group) { return GroupUsage{group, 0, 4'000'000, 1}; };
-  Start(/*splits_automatically=*/true, ClusterVersion::kUpgradedServers);
-  EXPECT_THAT(Split({0}).json, HasSubstr("finish-upgrade"));
-  EXPECT_EQ(groups_.GetCount(), kRootCount);
+  Start(/*splits_automatically=*/true);
+  MonitorState state = cluster_.GetMonitor(0).GetState();
+  state.map.nodes.push_back({.in = true});
+  const ReportTable reports(cluster_.options, cluster_.clock, state);
+  const SplitPolicy policy(cluster_.options, cluster_.clock, reports);
+  EXPECT_FALSE(policy.IsSettled(state));
+  state.map.settings.SetVersion(ClusterVersion::kUpgradedServers);
+  EXPECT_TRUE(policy.IsSettled(state));
+  EpochBuilder builder(state);
+  EXPECT_THAT(SplitGroups(builder, reports, {0}, /*is_forced=*/true).message(), HasSubstr("finish-upgrade"));
 }
 
 TEST_F(SplitTest, RequestForTermOfUnknownChildSplitsItsParent) {
   Start(/*splits_automatically=*/false);
-  cluster_.SendToMonitors(MakeNodePeer(0), TermRequest{.group = kRootCount});
+  cluster_.SendToMonitors(MakeNodePeer(0), TermRequestBatch{{{.group = kRootCount}}});
   cluster_.RunFor(1s);
   EXPECT_TRUE(groups_.IsRetired(0));
 }
