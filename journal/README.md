@@ -47,12 +47,9 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Committing the map: compare-and-swap, no lease](map-commit.md)
 - [Publishing an epoch to 1,000 nodes](map-publication.md)
 - [Placement: a stored table and one incremental balancer](placement.md)
-<<<<<<< HEAD
 - [Balancing bytes, and hosts as failure domains](balancing-bytes.md)
-=======
 - [Splits outside the node: the map of leaves, clients and consumers](split-routing.md)
 - [When groups split by themselves](split-policy.md)
->>>>>>> 9c6b30d3 (Document splits)
 - [Copysets: fewer peers for each node](copysets.md)
 - [Choosing primaries](primary-policy.md)
 - [Repeated rules in the control plane](control-plane-structure.md)

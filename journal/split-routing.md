@@ -38,14 +38,11 @@ Found by reading, before any test ran:
 | A gateway with an older map takes a lifecycle turn | It found no state for the parent, and saved new ages for both children | The parent gets the lower positions of the two |
 
 **Wrong guess.** I let no snapshot undo a split, reasoning that there is one map history. The simulator's site restore abandoned a split within its first 1,500 seeds, and the client refused all later maps.
-Now the snapshot of a monitor that the client has asked may undo one, unless the client learned of a split after it asked: that snapshot may merely be late.
+My first fix let the snapshot of any monitor that the client had asked undo a split, and let any monitor's reply settle that a saved cursor was ahead of the map. That was wrong too: in 4 of 20,000 seeds a lagging monitor
+made a stream report a false `loss`. Epochs cannot tell the cases apart, since an abandoned history may have the higher ones. Now a monitor says so itself, with `EpochDenial`, and a cursor holds the epoch to ask about.
 
 ## Lifecycle ranges
 
 A group belonged to the one of 256 ranges that has its first hash. Below 256 roots an upper child lands in another range, whose checkpoints know nothing of it, so its objects would have begun to age again.
 A handover would have to translate checkpoints between two independent clocks. Instead a range has all leaves of the roots that start in it. With at least 256 roots, which `init` defaults to, that is the same.
 The cost is with few roots: 48 that grow to 80,000 groups give 48 states of 1,700 groups each. The unit test bounds 312 groups with a year of checkpoints by 500 KB, so such a state has up to 2.7 MB.
-
-## The stall
-
-STALL

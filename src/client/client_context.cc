@@ -274,6 +274,7 @@ void ClientContext::HandleMapUpdate(PeerId sender, MapUpdate&& update) {
 }
 
 void ClientContext::HandleMessage(PeerId sender, Message&& message) {
+  if (const auto* denial = std::get_if<EpochDenial>(&message)) map_cache.HandleDenial(*denial);
   if (auto* update = std::get_if<MapUpdate>(&message)) HandleMapUpdate(sender, std::move(*update));
   if (auto* page = std::get_if<IndexListReply>(&message)) {
     index_router.RecordReply(sender.id);

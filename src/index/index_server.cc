@@ -26,6 +26,7 @@ IndexServer::IndexServer(const Clock& clock, Network& network, IndexOptions opti
       writer_(options_, store, runner, std::move(index)) {}
 
 void IndexServer::HandleMessage(PeerId sender, Message&& message) {
+  if (const auto* denial = std::get_if<EpochDenial>(&message)) return map_cache_.HandleDenial(*denial);
   if (auto* update = std::get_if<MapUpdate>(&message)) {
     map_cache_.HandleUpdate(sender, std::move(*update));
     if (map_cache_.TakeGroupSetChanged() && follower_) follower_->HandleSplit();

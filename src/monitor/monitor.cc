@@ -133,7 +133,10 @@ class MonitorImpl final : public Monitor {
   void HandleMapRequest(PeerId sender, Epoch known_epoch) {
     // Any certified map lets a client find the nodes, which correct it.
     if (!log_.IsLoaded() && GetMap().groups.empty()) return;
-    const bool is_lost = sender.role != Role::kNode && IsMapVerified() && log_.CheckEpochIsAbsent(known_epoch);
+    const bool may_deny = sender.role != Role::kNode && IsMapVerified();
+    const bool is_lost = may_deny && log_.CheckEpochIsAbsent(known_epoch);
+    if ((is_lost || (may_deny && GetState().IsSkipped(known_epoch))) && sender.role != Role::kMonitor)
+      network_.Send(sender, EpochDenial{known_epoch});
     publisher_.HandleRequest(sender, is_lost ? 0 : known_epoch);
   }
 

@@ -64,6 +64,7 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, SuspicionHint>) return kClientToNode | kNodeToNode | kMonitorToNode;
   if (kIsOneOf<T, MapRequest>) return kClientToNode | kClientToMonitor | kServerToServer | kIndexToServer;
   if (kIsOneOf<T, MapUpdate>) return kNodeToClient | kMonitorToClient | kServerToServer | kServerToIndex;
+  if (kIsOneOf<T, EpochDenial>) return kMonitorToClient | MakeRoute(Role::kMonitor, Role::kIndex);
   if (kIsOneOf<T, RelayedMapUpdate>) return kMonitorToNode | kNodeToNode;
   if (kIsOneOf<T, MapSubscription>) return kClientToMonitor | kNodeToMonitor | kMonitorToMonitor;
   if (kIsOneOf<T, RowNotice, Append, AppendReply, Report, PartnerReport, ReportRequest, CatchUpRequest, CatchUpReply,

@@ -236,4 +236,10 @@ struct MapRequest {
   Epoch known_epoch = 0;
 };
 
+// Precedes a monitor's snapshot if it has verified that the epoch of a MapRequest is of an abandoned history (rule
+// Y10). A snapshot alone proves nothing, since it may be late, or from a monitor that lags.
+struct EpochDenial {
+  Epoch epoch = 0;
+};
+
 }  // namespace kaskade

@@ -95,7 +95,9 @@ using MessageVariant = std::variant<
     // takeover_messages.h
     PauseReport,
     // map_update.h
-    RelayedMapUpdate>;
+    RelayedMapUpdate,
+    // client_messages.h
+    EpochDenial>;
 
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.

@@ -102,15 +102,15 @@ def test_quarantined_writes_are_restored_after_splits(start_cluster):
 
 def test_running_upload_and_download_continue(start_cluster):
     cluster = start_cluster(nodes=3, groups=1)
-    data = os.urandom(96 * MIB)
+    data, first_size = os.urandom(96 * MIB), 64 * MIB
     upload = cluster.start_command("put", "video", "-", stdin=subprocess.PIPE)
     try:
         # The client's window is smaller, so the nodes have staged chunks once the pipe has taken these bytes.
-        upload.stdin.write(data[: 64 * MIB])
+        upload.stdin.write(data[:first_size])
         upload.stdin.flush()
         cluster.run("split", "--all")
         cluster.run("split", "--all")
-        upload.communicate(data[64 * MIB :], TIMEOUT_S)
+        upload.communicate(data[first_size:], TIMEOUT_S)
         assert upload.returncode == 0
     finally:
         kill_child(upload)

@@ -31,6 +31,7 @@ struct ChangeCursor {
   std::string scope;
   std::string prefix;
   std::vector<Group> groups;  // They partition the hashes, in order.
+  Epoch map_epoch = 0;        // Of a map with those ranges.
 };
 
 }  // namespace kaskade

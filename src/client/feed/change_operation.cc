@@ -29,8 +29,7 @@ ChangeOperation::ChangeOperation(ClientContext& context, std::shared_ptr<ChangeS
                                  Callback<Result<ChangePage>> done)
     : ClientOperation(context, context.ComputeDeadline() - state->stalled_time),
       state_(std::move(state)),
-      done_(std::move(done)),
-      start_time_(context.clock.now) {}
+      done_(std::move(done)) {}
 
 void ChangeOperation::HandleReply(FeedPollReply&& reply) {
   if (first_tag_ == 0 || reply.header.tag < first_tag_ || reply.header.code != ReplyCode::kOk ||
@@ -99,11 +98,12 @@ void ChangeOperation::Fail(const Status& cause) {
 
 bool ChangeOperation::MayMapBeBehindCursor() const {
   const LeafTable& leaves = context_.map.groups;
-  if (context_.map_cache.GetMonitorReplyTime() > start_time_ + context_.options.map_refresh_interval) return false;
-  return state_->groups.empty() && std::ranges::any_of(state_->cursor.groups, [&](const ChangeCursor::Group& group) {
-           const std::optional<GroupId> id = leaves.GetTree().FindGroupOfRange(group.feed.range);
-           return id && !leaves.Contains(*id) && !leaves.IsRetired(*id);
-         });
+  const auto is_unknown_child = [&](const ChangeCursor::Group& group) {
+    const std::optional<GroupId> id = leaves.GetTree().FindGroupOfRange(group.feed.range);
+    return id && !leaves.Contains(*id) && !leaves.IsRetired(*id);
+  };
+  return !HasGroupsOfMap() && std::ranges::any_of(state_->cursor.groups, is_unknown_child) &&
+         !context_.map_cache.CheckEpochIsAbandoned(state_->cursor.map_epoch);
 }
 
 bool ChangeOperation::HasGroupsOfMap() const {
@@ -121,6 +121,7 @@ Status ChangeOperation::FollowGroups() {
   std::vector<HashRange> ranges(group_ids.size());
   std::ranges::transform(group_ids, ranges.begin(), [&](GroupId group) { return GetGroupRange(map, group); });
   KASKADE_RETURN_IF_ERROR(state.cursor.SetRanges(ranges, changes_));
+  state.cursor.map_epoch = map.epoch;
   const auto is_retired = [&](GroupId group) { return !map.groups.Contains(group); };
   for (auto [parent_id, parent] : std::exchange(state.groups, {})) {
     parent.is_queued &= !is_retired(parent_id);

@@ -67,7 +67,7 @@ class ChangeOperation final : public ClientOperation {
     TimePoint expiry_time;
   };
 
-  // Whether the cursor was saved after a split that the map lacks, and no monitor has confirmed that map yet.
+  // Whether the cursor was saved after a split that the map lacks, and that may not be abandoned.
   bool MayMapBeBehindCursor() const;
   // Whether the state has exactly the groups of the map.
   bool HasGroupsOfMap() const;
@@ -89,7 +89,6 @@ class ChangeOperation final : public ClientOperation {
 
   const std::shared_ptr<ChangeStreamState> state_;
   Callback<Result<ChangePage>> done_;
-  const TimePoint start_time_;
   std::vector<Change> changes_;
   uint64_t first_tag_ = 0;                         // A reply with a lower one is for an earlier operation.
   std::map<uint64_t, PageRequest> page_requests_;  // By tag.

@@ -61,7 +61,6 @@ void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
     for (MapDelta& delta : DecodeDeltas(update)) ApplyDelta(delta, delta.base_epoch == 0 && sender == asked_monitor_);
   }
   has_group_set_changed_ |= group_count != 0 && group_count != map_.groups.GetCount();
-  if (sender.role == Role::kMonitor) monitor_reply_time_ = clock_.now;
   if (sender == MakeNodePeer(fetch_node_)) fetch_node_ = kNoNode;
   if (!HasMap() && sender.role == Role::kMonitor && sender.id < monitors_.size()) {
     monitors_[sender.id] = {.next_request_time = clock_.now + options_.map_refresh_interval,
@@ -75,11 +74,23 @@ void MapCache::LoadFirstMap(Bytes encoding) {
   if (decoded && decoded->ApplyTo(mutable_map_)) HandleAppliedDelta(decoded->delta);
 }
 
+void MapCache::HandleDenial(const EpochDenial& denial) {
+  if (Contains(denied_epochs_, denial.epoch)) return;
+  denied_epochs_.push_back(denial.epoch);
+  changed_ = true;
+}
+
+bool MapCache::CheckEpochIsAbandoned(Epoch epoch) {
+  if (Contains(denied_epochs_, epoch)) return true;
+  doubted_epoch_ = epoch;
+  return false;
+}
+
 bool MapCache::UndoesSplit(const MapDelta& snapshot) const {
   const auto is_retired = [&](GroupId group) { return map_.groups.IsRetired(group); };
-  return asked_group_count_ == map_.groups.GetCount() &&
-         std::ranges::any_of(snapshot.rows, is_retired, &RowChange::group) && snapshot.settings &&
-         GetRootCountAfter(map_, snapshot) == map_.groups.GetTree().root_count && IsValidDelta({}, snapshot);
+  return Contains(denied_epochs_, map_.epoch) && std::ranges::any_of(snapshot.rows, is_retired, &RowChange::group) &&
+         snapshot.settings && GetRootCountAfter(map_, snapshot) == map_.groups.GetTree().root_count &&
+         IsValidDelta({}, snapshot);
 }
 
 void MapCache::ApplyDelta(MapDelta& delta, bool is_correction) {
@@ -192,7 +203,7 @@ void MapCache::RequestRefresh() {
 void MapCache::AskMonitor() {
   KASKADE_COVER("client_refreshes_map_from_monitor");
   asked_monitor_ = MakeMonitorPeer(random_.DrawIndex(monitors_.size()));
-  asked_group_count_ = map_.groups.GetCount();
+  if (doubted_epoch_ != 0) network_.Send(*asked_monitor_, MapRequest{std::exchange(doubted_epoch_, 0)});
   network_.Send(*asked_monitor_, MapRequest{.known_epoch = map_.epoch});
   if (unconfirmed_epochs_.empty()) return;
   // The map confirms the other rows as it advances, until only lost ones remain.

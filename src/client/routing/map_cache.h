@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -40,6 +41,9 @@ class MapCache {
   }
 
   void HandleUpdate(PeerId sender, MapUpdate&& update);
+  void HandleDenial(const EpochDenial& denial);
+  // Whether a monitor has denied `epoch`. If not, the next request to a monitor asks about it.
+  bool CheckEpochIsAbandoned(Epoch epoch);
   void HandleDisconnect(PeerId peer, const Status& cause);
   // Merges `row` into the one held.
   void LearnRow(GroupId group, const GroupRow& row);
@@ -53,7 +57,6 @@ class MapCache {
   bool TakeChanged() { return std::exchange(changed_, false); }
   // Returns whether splits, or a correction that undoes some, have changed the set of groups since the last call.
   bool TakeGroupSetChanged() { return std::exchange(has_group_set_changed_, false); }
-  TimePoint GetMonitorReplyTime() const { return monitor_reply_time_; }
   // Returns the groups that have got a newer row from a map, or a voter that has come up, since the last call. It omits
   // those with a suspect voter: after a power cut they wait for it, and far outnumber the others.
   std::vector<GroupId> TakeRenewedGroups();
@@ -74,7 +77,7 @@ class MapCache {
   void HandleAppliedDelta(const MapDelta& delta);
   // With `is_correction`, `delta` is a snapshot that replaces even a newer map and newer rows.
   void ApplyDelta(MapDelta& delta, bool is_correction);
-  // Whether the valid `snapshot` of the asked monitor lacks a split that the map had when it was asked.
+  // Whether the map is of an abandoned history, and has a split that the valid `snapshot` lacks.
   bool UndoesSplit(const MapDelta& snapshot) const;
   // Requires: `delta` is about to be applied.
   void RecordRenewedGroups(const MapDelta& delta);
@@ -94,8 +97,8 @@ class MapCache {
   std::vector<GroupId> renewed_groups_;
   std::optional<PeerId> asked_monitor_;  // The one that RequestRefresh asked last.
   NodeId fetch_node_ = kNoNode;          // The node that was last asked for a delta, until it answers.
-  size_t asked_group_count_ = 0;         // Of the map when it asked `asked_monitor_`.
-  TimePoint monitor_reply_time_ = TimePoint::min();
+  boost::circular_buffer<Epoch> denied_epochs_{16};
+  Epoch doubted_epoch_ = 0;  // The next request to a monitor also asks about it.
   TimePoint fetch_expiry_time_ = TimePoint::min();
   TimePoint next_refresh_time_ = TimePoint::min();
   uint32_t refresh_count_ = 0;

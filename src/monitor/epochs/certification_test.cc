@@ -336,10 +336,12 @@ TEST_F(CertificationTest, ClientWithAnEpochThatTheStoreLacksGetsASnapshot) {
   cluster_.SendToMonitors({Role::kClient, 1}, request);
   cluster_.RunFor(2s);
   EXPECT_TRUE(cluster_.client_deltas.empty());
+  EXPECT_EQ(cluster_.denied_epoch, 0);
   cluster_.SendToMonitors({Role::kClient, 1}, request);
   cluster_.RunFor(100ms);
   ASSERT_EQ(cluster_.client_deltas.size(), 1);
   EXPECT_EQ(cluster_.client_deltas[0].base_epoch, 0);
+  EXPECT_EQ(cluster_.denied_epoch, request.known_epoch);
 }
 
 TEST_F(CertificationTest, StatusShowsTheFailuresThatNoEpochCanRecord) {

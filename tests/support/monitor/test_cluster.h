@@ -166,6 +166,7 @@ class MonitorTestCluster {
   std::vector<NodeId> relays;           // Of each RelayedMapUpdate.
   size_t map_message_count = 0;         // From monitors to nodes.
   std::vector<MapDelta> client_deltas;  // Of the latest update to any client.
+  Epoch denied_epoch = 0;
 
  private:
   class MonitorProcess final : public Network, public EpochStore, public std::enable_shared_from_this<MonitorProcess> {
@@ -201,7 +202,9 @@ class MonitorTestCluster {
 
     void Send(PeerId peer, Message message) override {
       if (!cluster_.is_reachable(self_, peer)) return;
-      if (peer.role == Role::kClient) {
+      if (const auto* denial = std::get_if<EpochDenial>(&message)) {
+        cluster_.denied_epoch = denial->epoch;
+      } else if (peer.role == Role::kClient) {
         cluster_.client_deltas = DecodeDeltas(std::get<MapUpdate>(message));
       } else if (peer.role == Role::kAdmin) {
         const auto& reply = std::get<AdminReply>(message);
