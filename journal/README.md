@@ -9,6 +9,8 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Peering: where the serial steps come from, and why each can go](peering.md)
 - [Replacing a primary without the monitors](takeover.md)
 - [When a takeover starts](takeover-trigger.md)
+- [Takeovers on noisy hosts](noisy-hosts.md)
+- [The seven remaining stalls](remaining-stalls.md)
 - [The range of ballots](ballot-range.md)
 - [One rule for modification times](group-clock.md)
 - [Two copies at the acknowledgement](acknowledgement.md)

@@ -55,6 +55,7 @@ struct NodeState {
   Evidence evidence;
   uint32_t domain = 0;             // Its rack, or with fewer than 3 racks the node itself.
   bool is_mark_needed = false;     // It votes in a group that rule T cannot restore.
+  bool is_in_pair = false;         // It votes in a group with 2 voters, whose writes wait for it.
   Incarnation loaded_incarnation;  // The latest that has reported the map of its boot.
   std::vector<NodeId> suspects;    // From its latest FailureReport, sorted.
   TimePoint report_expiry;
@@ -114,7 +115,9 @@ class FailureArbiterImpl final : public FailureArbiter {
     for (const GroupRow& row : map_.groups) {
       if (uses_takeovers_ && AllowsTakeover(row) && map_.settings.serial_steps == 0) continue;
       for (const Member voter : row.voters) {
-        if (voter.node < nodes_.size()) nodes_[voter.node].is_mark_needed = true;
+        if (voter.node >= nodes_.size()) continue;
+        nodes_[voter.node].is_mark_needed = true;
+        nodes_[voter.node].is_in_pair |= row.voters.size() < kReplicaCount;
       }
     }
     CheckNodes();
@@ -181,7 +184,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   void UpdateNode(NodeId node) {
     const NodeRecord& record = map_.nodes[node];
     NodeState& state = nodes_[node];
-    state.is_mark_needed = false;
+    state.is_mark_needed = state.is_in_pair = false;
     if (std::exchange(state.generation, record.generation) != record.generation) state.durable_sequence = 0;
     if (state.evidence.incarnation == record.incarnation && state.evidence.up == record.up) return;
     // Its own test for a return covers only its observers, so the partition may still exist then.
@@ -355,6 +358,7 @@ class FailureArbiterImpl final : public FailureArbiter {
              witness_count;
     };
     Duration timeout = is_refusing || state.is_mark_needed ? options_.short_failure_timeout : options_.failure_timeout;
+    if (state.is_in_pair) timeout = std::min(timeout, options_.pair_failure_timeout);
     if (is_refusing && state.is_mark_needed) timeout = {};
     const Verdict verdict = is_refusing ? Verdict::kCrashed : Verdict::kSilent;
     if (has_lasted(timeout, required_witness_count_)) {

@@ -76,7 +76,7 @@ TEST_P(LivenessTest, SilenceOfOneOfTwoVotersHasTheShortTimeout) {
   cluster_.AddTwoVoterGroups();
   cluster_.GetNode(kVictim).suspended_until = kNever;
   SendHintsAbout(kVictim);
-  EXPECT_THAT(cluster_.RunUntilMarked(kVictim, false), IsBetween(250ms, 300ms));
+  EXPECT_THAT(cluster_.RunUntilMarked(kVictim, false), IsBetween(100ms, 150ms));
 }
 
 TEST_P(LivenessTest, ResetsOfLiveNodeAtDifferentTimesAreNoCrash) {

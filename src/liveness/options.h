@@ -16,7 +16,9 @@ struct LivenessOptions {
   // How long reports must last about a node that the monitor cannot reach either.
   Duration failure_timeout = 1s;
   Duration short_failure_timeout = 200ms;  // If the node refuses connections, or a group waits for the mark.
-  Duration lone_witness_timeout = 3s;      // If only one rack has a witness.
+  // For a voter of a group with 2 voters. With `report_delay`, it is about the time that its replacement takes.
+  Duration pair_failure_timeout = 50ms;
+  Duration lone_witness_timeout = 3s;  // If only one rack has a witness.
   // The same for a node that answers the monitor. On a saturated link, the probes of its peers queue for seconds.
   Duration partition_timeout = 6s;
   Duration boot_timeout = 5s;  // Added to these until a heartbeat shows the map of the node's boot.

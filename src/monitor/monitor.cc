@@ -162,8 +162,6 @@ class MonitorImpl final : public Monitor {
       waiting_groups_.HandleReport(node, *waits);
     } else if (const auto* lag = std::get_if<CopyLagReport>(&message)) {
       reports_.HandleCopyLag(node, *lag);
-    } else if (const auto* pause = std::get_if<PauseReport>(&message)) {
-      reports_.HandlePauseReport(node, *pause);
     } else if (const auto* quarantine = std::get_if<QuarantineReport>(&message)) {
       reports_.HandleQuarantineReport(node, *quarantine);
     } else if (auto* storage = std::get_if<StorageReport>(&message)) {

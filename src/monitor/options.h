@@ -79,11 +79,8 @@ struct MonitorOptions {
   Duration ratification_delay =
       1s;  // The winner of a ballot is appointed after this time, so that it peers twice apart.
   size_t ratifications_per_epoch = 128;
-  Duration displacement_probation = 10s;  // Before a node that lost a ballot leads again; doubles with each repetition.
-  // A primary whose recurring pause is at least this long hands off to a voter with a quarter of it or less. That is
-  // decided once in each `handoff_interval` (journal/noisy-hosts.md).
-  Duration noisy_pause = 24ms;
-  Duration handoff_interval = 10s;
+  // Hosts are noisy for minutes, and each early return costs a stall and an epoch (journal/noisy-hosts.md).
+  Duration displacement_probation = 60s;  // Before a node that lost a ballot leads again; doubles with each repetition.
 
   // SplitPolicy.
   bool splits_automatically = false;  // Config::auto_split.

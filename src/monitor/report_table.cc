@@ -10,6 +10,8 @@
 namespace kaskade {
 namespace {
 
+// The ballots that one pause causes are reported within this time.
+constexpr Duration kMinDisplacementGap = 1s;
 constexpr Duration kRecoveryRateWindow = 20s;
 // A node repeats its status every 5 s. A new primary is appointed within 2 s, and postpones its status by under 1 s.
 constexpr Duration kMaxReportDelay = 8s;
@@ -91,20 +93,13 @@ void ReportTable::HandleCopyLag(NodeId node, const CopyLagReport& report) {
   EditObservation(node).next_copy_lag = std::chrono::microseconds(report.lag_us);
 }
 
-void ReportTable::HandlePauseReport(NodeId node, const PauseReport& report) {
-  EditObservation(node).reported_pause.Record(report, clock_.now);
-}
-
-// The primaries that these changes move then share a few epochs.
-void ReportTable::UpdatePauses() {
-  if (clock_.now < pause_update_time_) return;
-  pause_update_time_ = clock_.now + options_.handoff_interval;
-  for (NodeObservation& observation : nodes_) observation.pause = observation.reported_pause.GetValue(clock_.now);
-}
-
 // The ballots within one probation count once. A node that has then led for as long again starts anew.
 void ReportTable::RecordDisplacement(NodeObservation& observation) const {
   const TimePoint now = clock_.now;
+  if (!observation.record.up) return;
+  if (now >= observation.displacement_time + kMinDisplacementGap)
+    observation.previous_displacement_time = observation.displacement_time;
+  observation.displacement_time = now;
   if (now < observation.displacement_end_time) return;
   const bool is_repeated = now < observation.displacement_end_time + observation.displacement_probation;
   observation.displacement_probation = is_repeated
@@ -115,8 +110,9 @@ void ReportTable::RecordDisplacement(NodeObservation& observation) const {
 
 bool ReportTable::IsDisplacedRepeatedly(NodeId node) const {
   const NodeObservation& observation = GetObservation(node);
-  return observation.displacement_probation > options_.displacement_probation &&
-         clock_.now < observation.displacement_end_time + observation.displacement_probation;
+  return IsDisplaced(node) && (observation.displacement_probation > options_.displacement_probation ||
+                               observation.previous_displacement_time + observation.displacement_probation >=
+                                   observation.displacement_end_time);
 }
 
 void ReportTable::UpdateGroupSet(const MapDelta& delta) {
@@ -139,6 +135,10 @@ void ReportTable::HandleDelta(const MapDelta& delta) {
     if (record.up != old.up || record.incarnation != old.incarnation || record.generation != old.generation) {
       observation.changed_epoch = delta.epoch;
       observation.changed_time = observation.recovered_time = clock_.now;
+      // That was a failure, which has its own probation.
+      observation.displacement_probation = {};
+      observation.displacement_end_time = {};
+      observation.displacement_time = observation.previous_displacement_time = TimePoint::min();
     }
     // A snapshot may hide a failure and a return.
     if (delta.base_epoch == 0) observation.changed_epoch = delta.epoch;

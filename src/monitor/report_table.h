@@ -6,7 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "liveness/pause_history.h"
 #include "monitor/monitor.h"
 #include "monitor/options.h"
 #include "monitor/state.h"
@@ -36,8 +35,9 @@ struct NodeObservation {
 
   Duration displacement_probation{};  // Its length after the node last lost a ballot.
   TimePoint displacement_end_time;
-  ReportedPause reported_pause;
-  Duration pause{};  // The recurring pause that it had reported at the start of the current `handoff_interval`.
+  // When it last lost a ballot without being marked down afterwards, and when it did in the pause before.
+  TimePoint displacement_time = TimePoint::min();
+  TimePoint previous_displacement_time = TimePoint::min();
 };
 
 // The newest reports of nodes about themselves and their groups, judged against the current map.
@@ -47,7 +47,6 @@ class ReportTable {
 
   void HandleStatus(NodeId node, NodeStatus&& status);
   void HandleCopyLag(NodeId node, const CopyLagReport& report);
-  void HandlePauseReport(NodeId node, const PauseReport& report);
   void HandleQuarantineReport(NodeId node, const QuarantineReport& report);
   void HandleStorageReport(NodeId node, StorageReport&& report) {
     usage_.HandleReport(node, std::exchange(report.groups, {}));
@@ -58,9 +57,6 @@ class ReportTable {
 
   // Call in each `policy_interval` for each node that is up.
   void UpdateSilence(NodeId node, bool is_heard);
-
-  // Call in each `policy_interval`.
-  void UpdatePauses();
 
   // `nodes`, in order, have failed while the witnesses form no quorum to record that.
   void SetUnrecordedFailures(std::vector<NodeId> nodes) { unrecorded_failures_ = std::move(nodes); }
@@ -81,7 +77,7 @@ class ReportTable {
 
   // Whether `node` has lost a ballot so recently that it gets no primaries back yet.
   bool IsDisplaced(NodeId node) const { return clock_.now < GetObservation(node).displacement_end_time; }
-  // Whether it has lost a ballot again soon after such a probation, and has not led undisturbed since.
+  // Whether it has also lost one in a later pause during that probation, or this one followed soon after the last.
   bool IsDisplacedRepeatedly(NodeId node) const;
   Duration GetTimeSinceChange(NodeId node) const { return clock_.now - GetObservation(node).changed_time; }
 
@@ -146,7 +142,6 @@ class ReportTable {
   std::vector<NodeId> unrecorded_failures_;
   boost::unordered_flat_map<GroupId, GroupReport> groups_;  // One for each group of the map.
   std::deque<RecoverySample> recovery_samples_;             // Objects recovered since each time, until the next.
-  TimePoint pause_update_time_;
 };
 
 }  // namespace kaskade

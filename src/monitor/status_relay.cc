@@ -33,7 +33,6 @@ void StatusRelay::Poll() {
   if (clock_.now < next_request_time_) return;
   next_request_time_ = clock_.now + options_.policy_interval;
   lacks_direct_reports_ = false;
-  reports_.UpdatePauses();
   StatusRelayRequest request;
   for (NodeId node = 0; node < map_.nodes.size(); ++node) {
     if (!map_.nodes[node].up) continue;

@@ -75,7 +75,6 @@ constexpr Routes GetRoutes() {
   }
   if (kIsOneOf<T, PayloadFloorNotice, VerificationRequest, VerificationReply>) return kNodeToNode;
   if (kIsOneOf<T, Offer, EpochRequest, EpochReply, HandoverRequest, CreditNotice>) return kNodeToNode;
-  if (kIsOneOf<T, PauseReport>) return kNodeToNode | kNodeToMonitor;
   if (kIsOneOf<T, TermRequestBatch>) return kNodeToMonitor;
   if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes, WaitReport, CopyLagReport>)
     return kNodeToMonitor;

@@ -13,7 +13,6 @@
 #include "map/ballot.h"
 #include "node/epoch_mark.h"
 #include "node/map_follower.h"
-#include "node/pause_reporter.h"
 #include "node/primary_prober.h"
 #include "node/status_reporter.h"
 #include "node/storage_reporter.h"
@@ -113,8 +112,7 @@ class NodeImpl final : public Node, private ControlPlane {
     const TimePoint probe_deadline = prober_ ? prober_->Poll() : kNever;
     const TimePoint data_deadline = data_service_ ? std::min(probe_deadline, data_service_->Poll()) : kNever;
     if (clock_.now >= control_deadline_) control_deadline_ = PollControl();
-    const TimePoint deadline = std::min(data_deadline, control_deadline_);
-    return data_service_ ? pause_reporter_.Poll(deadline) : deadline;
+    return std::min(data_deadline, control_deadline_);
   }
 
   void RequestStop() override {
@@ -160,8 +158,6 @@ class NodeImpl final : public Node, private ControlPlane {
     } else if (const auto* hint = std::get_if<SuspicionHint>(&message)) {
       // A monitor needs this node as a witness.
       if (detector_) from_monitor ? SuspectNode(hint->node) : SuspectPrimary(hint->node);
-    } else if (const auto* report = std::get_if<PauseReport>(&message)) {
-      if (prober_ && sender.role == Role::kNode) prober_->HandlePauseReport(static_cast<NodeId>(sender.id), *report);
     } else if (const auto* request = std::get_if<MapRequest>(&message)) {
       if (sender.role != Role::kNode || map_follower_.RetainsDeltasAfter(request->known_epoch))
         network_.Send(sender, map_follower_.MakeUpdate(request->known_epoch));
@@ -188,12 +184,6 @@ class NodeImpl final : public Node, private ControlPlane {
       return false;
     }
     return true;
-  }
-
-  std::vector<PeerId> ListPeersAndMonitors() const {
-    std::vector<PeerId> peers = monitors_;
-    for (const NodeId node : data_service_->ListPeers()) peers.push_back(MakeNodePeer(node));
-    return peers;
   }
 
   void ForwardBeacon(PeerId sender, const RelayedBeacon& beacon) {
@@ -376,7 +366,6 @@ class NodeImpl final : public Node, private ControlPlane {
   std::optional<PrimaryProber> prober_;        // Set together with `data_service_`.
   std::optional<StatusReporter> reporter_;     // Likewise.
   std::optional<StorageReporter> storage_reporter_;
-  PauseReporter pause_reporter_{clock_, network_, [this] { return ListPeersAndMonitors(); }};
 
   std::optional<TimePoint> stop_deadline_;
   TimePoint control_deadline_;  // Until then a Poll for the data path touches none of the state above.

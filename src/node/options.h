@@ -17,15 +17,10 @@ struct TakeoverTriggerOptions {
   double round_trip_factor = 1.5;
   Duration round_trip_half_life = 700ms;
   Duration min_timeout = 3ms;
-  Duration probe_interval = 20ms;     // The least time between two probes of a primary. A reset counts for as long.
-  Duration probe_lifetime = 200ms;    // Unanswered probes are repeated on a hint after this time.
-  Duration max_queueing_delay = 8ms;  // What the round trips of other racks add at most.
-  // A primary whose pauses recur may be late for this many times their length, less the time that a hint takes, and for
-  // at most `max_tolerance` (journal/noisy-hosts.md).
-  int pause_factor = 4;
-  Duration hint_latency = 10ms;
-  Duration max_tolerance = 200ms;
-  Duration max_pause = 1s;  // A longer delay is an outage, and says nothing about the next one.
+  Duration probe_interval = 20ms;   // The least time between two probes of a primary. A reset counts for as long.
+  Duration probe_lifetime = 200ms;  // Unanswered probes are repeated on a hint after this time.
+  Duration damping_time = 10s;  // Each takeover from the primary or its successor doubles the timeout for this time.
+  Duration max_damping_delay = 8ms;  // What those doublings and the round trips of other racks add at most.
   // A node acts against `suspect_burst` primaries at once, and then against one in each `suspect_interval`.
   int suspect_burst = 16;
   Duration suspect_interval = 1s;

@@ -11,8 +11,7 @@ namespace {
 
 // A nonce is the time of its probe. Those of the failure detector lack this bit.
 constexpr uint64_t kNonceBit = uint64_t{1} << 63;
-
-uint64_t MakeNonce(TimePoint time) { return kNonceBit | static_cast<uint64_t>(time.time_since_epoch().count()); }
+constexpr int kMaxDoublingCount = 8;
 
 }  // namespace
 
@@ -34,30 +33,20 @@ bool PrimaryProber::HandleHint(NodeId node) {
   if (successors.empty()) return false;
   Peer& peer = peers_[node];
   // The answers to probes that are still in flight count, however slow the network is.
-  const bool is_checking = !std::ranges::all_of(peer.successors, &Successor::is_expired);
-  if (is_checking && clock_.now < peer.probe_time + options_.probe_lifetime) return false;
-  if (peer.successors.empty() || clock_.now >= peer.probe_time + options_.max_pause) peer.check_time = clock_.now;
+  if (!peer.successors.empty() && clock_.now < peer.probe_time + options_.probe_lifetime) return false;
+  peer.nonce = kNonceBit | static_cast<uint64_t>(clock_.now.time_since_epoch().count());
+  peer.probe_time = clock_.now;
   peer.is_replaced = false;
   peer.successors.clear();
   for (const NodeId successor : successors) peer.successors.push_back({successor});
   if (clock_.now < peer.reset_time + options_.probe_interval) {
-    peer.probe_time = clock_.now;
     HandleDisconnect(node);
-  } else {
-    StartRound(node, peer);
+    return true;
   }
-  return true;
-}
-
-void PrimaryProber::StartRound(NodeId node, Peer& peer) {
-  peer.probe_time = clock_.now;
-  peer.late_time = kNever;
-  const Probe probe{.nonce = MakeNonce(clock_.now), .map_epoch = map_.epoch};
+  const Probe probe{.nonce = peer.nonce, .map_epoch = map_.epoch};
   network_.Send(MakeNodePeer(node), probe);
-  for (Successor& successor : peer.successors) {
-    successor.deadline = kNever;
-    network_.Send(MakeNodePeer(successor.node), probe);
-  }
+  for (const NodeId successor : successors) network_.Send(MakeNodePeer(successor), probe);
+  return true;
 }
 
 bool PrimaryProber::HandleProbeReply(NodeId sender, const ProbeReply& reply) {
@@ -67,29 +56,15 @@ bool PrimaryProber::HandleProbeReply(NodeId sender, const ProbeReply& reply) {
   const auto rack = static_cast<NodeId>(ComputeCrc32c(map_.GetNode(sender).rack));
   rack_round_trips_.Record(rack, std::min(round_trip_time, options_.probe_lifetime), clock_.now);
   for (auto& [node, peer] : peers_) {
-    if (peer.successors.empty() || MakeNonce(peer.probe_time) != reply.nonce) continue;
-    if (sender == node) HandlePrimaryReply(node, peer);
+    if (peer.nonce != reply.nonce) continue;
+    if (sender == node) peer.successors.clear();
     const auto successor = std::ranges::find(peer.successors, sender, &Successor::node);
     if (successor == peer.successors.end()) continue;
-    const TimePoint late_time = peer.probe_time + ComputeTimeout(round_trip_time);
-    const Duration tolerance = ComputeTolerance(peer);
-    peer.late_time = std::min(peer.late_time, late_time + tolerance / options_.pause_factor);
-    successor->deadline = std::min(successor->deadline, std::max(late_time, peer.check_time + tolerance));
+    const Duration timeout = ComputeTimeout(round_trip_time, CountRecentTakeovers(node) + CountRecentTakeovers(sender));
+    successor->deadline = std::min(successor->deadline, peer.probe_time + timeout);
     deadline_ = std::min(deadline_, successor->deadline);
   }
   return true;
-}
-
-// A pause ends, but a slow primary is late again.
-void PrimaryProber::HandlePrimaryReply(NodeId node, Peer& peer) {
-  const bool is_outage = clock_.now >= peer.check_time + options_.max_pause;
-  if (clock_.now > peer.late_time && !is_outage) return StartRound(node, peer);
-  if (!is_outage) peer.pauses.Record(peer.probe_time - peer.check_time, clock_.now);
-  peer.successors.clear();
-}
-
-void PrimaryProber::HandlePauseReport(NodeId sender, const PauseReport& report) {
-  if (sender < map_.nodes.size()) peers_[sender].reported_pause.Record(report, clock_.now);
 }
 
 void PrimaryProber::HandleDisconnect(NodeId node) {
@@ -99,29 +74,30 @@ void PrimaryProber::HandleDisconnect(NodeId node) {
   for (Successor& successor : peer.successors) deadline_ = successor.deadline = clock_.now;
 }
 
-Duration PrimaryProber::ComputeTimeout(Duration round_trip_time) const {
+Duration PrimaryProber::ComputeTimeout(Duration round_trip_time, int takeover_count) const {
   const auto scale = [this](Duration time) {
     return std::max(options_.min_timeout, std::chrono::duration_cast<Duration>(options_.round_trip_factor * time));
   };
   const Duration timeout = scale(round_trip_time);
-  return std::clamp(scale(rack_round_trips_.GetValue(kNoNode, clock_.now)), timeout,
-                    timeout + options_.max_queueing_delay);
+  const Duration damped_timeout = std::max(timeout, scale(rack_round_trips_.GetValue(kNoNode, clock_.now))) *
+                                  (1 << std::min(takeover_count, kMaxDoublingCount));
+  return std::min(damped_timeout, timeout + options_.max_damping_delay);
 }
 
-Duration PrimaryProber::ComputeTolerance(const Peer& peer) const {
-  const Duration pause = std::max(peer.pauses.GetRecurringPause(clock_.now), peer.reported_pause.GetValue(clock_.now));
-  return std::clamp(options_.pause_factor * pause - options_.hint_latency, Duration(), options_.max_tolerance);
+int PrimaryProber::CountRecentTakeovers(NodeId node) const {
+  const auto found = peers_.find(node);
+  const bool is_recent = found != peers_.end() && clock_.now < found->second.takeover_time + options_.damping_time;
+  return is_recent ? found->second.takeover_count : 0;
 }
 
 TimePoint PrimaryProber::CheckDeadlines() {
   deadline_ = kNever;
   for (auto& [node, peer] : peers_) {
-    for (Successor& successor : peer.successors) {
-      if (successor.is_expired) continue;
-      successor.is_expired = clock_.now >= successor.deadline;
-      if (successor.is_expired) {
+    for (const Successor& successor : std::exchange(peer.successors, {})) {
+      if (clock_.now >= successor.deadline) {
         ReplacePrimary(node, peer, successor.node);
       } else {
+        peer.successors.push_back(successor);
         deadline_ = std::min(deadline_, successor.deadline);
       }
     }
@@ -134,6 +110,8 @@ void PrimaryProber::ReplacePrimary(NodeId node, Peer& peer, NodeId successor) {
     suspect_node_(node);
     if (!takeover_limiter_.TryAdmit(clock_.now, options_.suspect_interval)) return;
     KASKADE_COVER("prober: the primary is slower than its successor");
+    peer.takeover_count = CountRecentTakeovers(node) + 1;
+    peer.takeover_time = clock_.now;
     peer.is_replaced = true;
   }
   starter_.ReplacePrimary(node, successor);

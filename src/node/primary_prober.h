@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/rate_limiter.h"
-#include "liveness/pause_history.h"
 #include "liveness/shared_maximum.h"
 #include "map/cluster_map.h"
 #include "node/data/takeover_starter.h"
@@ -16,7 +15,6 @@ namespace kaskade {
 
 // The trigger of rule T. On a hint, the third voter probes the primary's node and each of its successors at once, and
 // has a successor take over if the primary's answer is much later. A load or a delay that affects both changes nothing.
-// A primary on a noisy host is replaced only once it has been late for much longer than its usual pauses.
 class PrimaryProber {
  public:
   PrimaryProber(const TakeoverTriggerOptions& options, const Clock& clock, const ClusterMap& map, Network& network,
@@ -26,7 +24,6 @@ class PrimaryProber {
   bool HandleHint(NodeId node);
   // Returns false if `reply` answers no probe of this class.
   bool HandleProbeReply(NodeId sender, const ProbeReply& reply);
-  void HandlePauseReport(NodeId sender, const PauseReport& report);
   // Call when a connection to `node` was reset or refused.
   void HandleDisconnect(NodeId node);
   TimePoint Poll() { return clock_.now < deadline_ ? deadline_ : CheckDeadlines(); }
@@ -35,26 +32,20 @@ class PrimaryProber {
   struct Successor {
     NodeId node = kNoNode;
     TimePoint deadline = kNever;  // Of the primary's answer; set by the successor's.
-    bool is_expired = false;
   };
 
-  // A check of a primary lasts from a hint until it answers a probe on time. Each late answer starts another round.
   struct Peer {
-    TimePoint check_time;                     // Of the first round.
-    TimePoint probe_time = TimePoint::min();  // Of the latest round.
-    TimePoint late_time = kNever;             // From when its answer in that round is late.
-    std::vector<Successor> successors;        // Empty outside a check.
-    bool is_replaced = false;                 // In this check.
+    uint64_t nonce = 0;  // Of the latest probes on its account.
+    TimePoint probe_time = TimePoint::min();
+    std::vector<Successor> successors;  // Empty once it has answered.
+    bool is_replaced = false;           // Since `probe_time`.
     TimePoint reset_time = TimePoint::min();
-    PauseHistory pauses;  // The lengths of its checks, which include pauses of the network.
-    ReportedPause reported_pause;
+    TimePoint takeover_time = TimePoint::min();
+    int takeover_count = 0;  // Of those that followed each other within the damping time.
   };
 
-  void StartRound(NodeId node, Peer& peer);
-  void HandlePrimaryReply(NodeId node, Peer& peer);
-  Duration ComputeTimeout(Duration round_trip_time) const;
-  // Returns how long a check of `peer` must last before a takeover.
-  Duration ComputeTolerance(const Peer& peer) const;
+  Duration ComputeTimeout(Duration round_trip_time, int takeover_count) const;
+  int CountRecentTakeovers(NodeId node) const;
   TimePoint CheckDeadlines();
   void ReplacePrimary(NodeId node, Peer& peer, NodeId successor);
 

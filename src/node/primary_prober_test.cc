@@ -36,8 +36,6 @@ class PrimaryProberTest : public testing::Test, public Network, public TakeoverS
     prober_.HandleProbeReply(0, {.nonce = nonce_});
     AdvanceTime(primary_delay - successor_delay);
     prober_.HandleProbeReply(primary, {.nonce = nonce_});
-    // A late answer starts another round, which the primary answers at once.
-    prober_.HandleProbeReply(primary, {.nonce = nonce_});
   }
 
   Clock clock_{TimePoint(1h), 0};
@@ -86,45 +84,6 @@ TEST_F(PrimaryProberTest, LateAnswerFromTheSuccessorsRackRaisesNoTimeout) {
   ProbePrimary(1, 1ms, 2s);
   ProbePrimary(2, 1ms, 5ms);
   EXPECT_THAT(replaced_, ElementsAre(1, 2));
-}
-
-TEST_F(PrimaryProberTest, ReportedPausesPostponeATakeoverUntilTheyExpire) {
-  for (const NodeId primary : {1, 2, 3}) prober_.HandlePauseReport(primary, {20'000});
-  ProbePrimary(1, 1ms, 65ms);
-  ProbePrimary(2, 1ms, 75ms);
-  AdvanceTime(GetRepetitionTimeout(kPauseReportInterval));
-  ProbePrimary(3, 1ms, 5ms);
-  EXPECT_THAT(replaced_, ElementsAre(2, 3));
-}
-
-TEST_F(PrimaryProberTest, ToleranceIsBoundedAndDoesNotCoverAReset) {
-  for (const NodeId primary : {1, 2}) prober_.HandlePauseReport(primary, {UINT32_MAX});
-  ProbePrimary(1, 1ms, TakeoverTriggerOptions().max_tolerance);
-  prober_.HandleHint(2);
-  prober_.HandleDisconnect(2);
-  prober_.Poll();
-  EXPECT_THAT(replaced_, ElementsAre(1, 2));
-}
-
-TEST_F(PrimaryProberTest, LearnsPausesThatThePrimaryDoesNotReport) {
-  for (int count = 0; count < 20; ++count) {
-    ProbePrimary(1, 1ms, 30ms);
-    AdvanceTime(1s);
-  }
-  EXPECT_THAT(replaced_, ElementsAre(1, 1, 1));
-}
-
-TEST_F(PrimaryProberTest, SlowPrimaryIsReplacedAlthoughEachAnswerIsWithinItsTolerance) {
-  prober_.HandlePauseReport(1, {20'000});
-  prober_.HandleHint(1);
-  for (int round = 0; round < 2; ++round) {
-    EXPECT_THAT(replaced_, IsEmpty());
-    AdvanceTime(1ms);
-    prober_.HandleProbeReply(0, {.nonce = nonce_});
-    AdvanceTime(39ms);
-    prober_.HandleProbeReply(1, {.nonce = nonce_});
-  }
-  EXPECT_THAT(replaced_, ElementsAre(1));
 }
 
 TEST_F(PrimaryProberTest, SlowRackLosesPrimariesUpToTheBurst) {

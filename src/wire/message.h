@@ -92,8 +92,6 @@ using MessageVariant = std::variant<
     PayloadFloorNotice, VerificationRequest, VerificationReply,
     // monitor_messages.h
     StorageReport,
-    // takeover_messages.h
-    PauseReport,
     // map_update.h
     RelayedMapUpdate,
     // client_messages.h

@@ -4,7 +4,6 @@
 
 #include <vector>
 
-#include "base/clock.h"
 #include "wire/group_messages.h"
 
 namespace kaskade {
@@ -46,12 +45,5 @@ struct TermRequest {
 struct TermRequestBatch {
   std::vector<TermRequest> requests;
 };
-
-// Tells a node's peers and the monitors the longest pause of that node that recurs. It is repeated unless that is 0.
-struct PauseReport {
-  uint32_t pause_us = 0;
-};
-
-inline constexpr Duration kPauseReportInterval = 5s;
 
 }  // namespace kaskade

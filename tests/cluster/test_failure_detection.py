@@ -93,7 +93,6 @@ def test_slow_disk_loses_its_primaries_and_stays_up(cluster):
 def test_noisy_node_hands_off_its_primaries_and_stays_up(cluster):
     with cluster.run_verified_load():
         cluster.apply_fault("steal-cpu", "node:3", steal_percent=50, pause_ms=60)
-        wait_until(lambda: cluster.get_nodes()[3]["pause_ms"] >= 48, "node 3 reports its pauses")
         wait_until(lambda: cluster.get_nodes()[3]["primary_count"] == 0, "node 3 leads no group")
         assert cluster.get_nodes()[3]["up"]
         cluster.apply_fault("heal", "node:3")

@@ -102,7 +102,6 @@ json DescribeNodes(const ClusterView& view) {
                      {"on_probation", record.up && is_on_probation},
                      {"flapping", ledger.flap_count > 1 && is_on_probation},
                      {"stalling", view.reports.IsDisplacedRepeatedly(node)},
-                     {"pause_ms", observation.pause / 1ms},
                      {"flap_count", ledger.flap_count},
                      {"load_percent", ledger.load_percent},
                      {"state_age_s", ToMicroseconds(view.clock.now - observation.changed_time) / 1000000},

@@ -9,10 +9,6 @@
 namespace kaskade {
 namespace {
 
-// The ratios of recurring pauses above which a primary leaves a node, and below which it returns.
-constexpr int kHandoffPauseRatio = 4;
-constexpr int kReturnPauseRatio = 2;
-
 // Higher is worse for a primary. A full disk still serves reads and deletes on time.
 int GetImpairment(const NodeRecord& record) {
   if (record.slow) return 2;
@@ -105,9 +101,10 @@ std::optional<Member> FindSuccessorTarget(const EpochBuilder& builder, const Rep
   return best;
 }
 
-// Returns the voter that should take over `group` from its live primary now, if any.
-std::optional<Member> ChooseHandoff(const EpochBuilder& builder, const ReportTable& reports,
-                                    const MonitorOptions& options, GroupId group) {
+// Returns the voter that should take over `group` from its live primary now, if any. With `leaves_primary`, any
+// healthy target will do.
+std::optional<Member> ChooseHandoff(const EpochBuilder& builder, const ReportTable& reports, GroupId group,
+                                    bool leaves_primary) {
   const GroupRow& row = builder.GetRow(group);
   if (!Contains(row.targets, row.primary.node)) {
     const std::optional<Member> complete = FindSuccessorTarget(builder, reports, group, &GroupHealth::complete_members);
@@ -118,34 +115,37 @@ std::optional<Member> ChooseHandoff(const EpochBuilder& builder, const ReportTab
     return MaySucceed(builder, reports, group, &GroupHealth::complete_members, target) && !record.full &&
            !reports.IsOnProbation(target) && !reports.IsDisplaced(target);
   };
-  // Writes wait for each pause of the primary, but not for that of one follower.
-  const auto get_pause = [&](NodeId node) {
-    return std::max(reports.GetObservation(node).pause, options.noisy_pause / kHandoffPauseRatio);
-  };
-  const Duration primary_pause = get_pause(row.primary.node);
-  const NodeId preferred = row.targets[0];
-  if (preferred != row.primary.node && is_ready(preferred) && get_pause(preferred) < kReturnPauseRatio * primary_pause)
-    return builder.GetMember(preferred);
-  std::optional<Member> quietest;
-  for (const NodeId target : row.targets) {
-    if (kHandoffPauseRatio * get_pause(target) > primary_pause || !is_ready(target)) continue;
-    if (!quietest || get_pause(target) < get_pause(quietest->node)) quietest = builder.GetMember(target);
-  }
-  return quietest;
+  const auto ready = std::ranges::find_if(row.targets, is_ready);
+  if (ready == row.targets.end() || (ready != row.targets.begin() && !leaves_primary)) return std::nullopt;
+  return builder.GetMember(*ready);
 }
 
-// Voters know of no probation, so a node may win a ballot during its own. Any appointment starts a term, so one of
-// another voter costs no more peering. The primary that has lost this ballot would probably lose the next one too.
+// If most nodes lose ballots, the cause is load, and moving primaries would add to it.
+bool AreMostNodesDisplaced(const EpochBuilder& builder, const ReportTable& reports) {
+  size_t up_count = 0;
+  size_t displaced_count = 0;
+  for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
+    up_count += builder.GetNode(node).up ? 1 : 0;
+    displaced_count += reports.IsDisplacedRepeatedly(node) ? 1 : 0;
+  }
+  return 2 * displaced_count > up_count;
+}
+
+// Any appointment starts a term, so one of another voter than the winner costs no more peering. Voters know of no
+// probation, and ballots alternate between two of them. So the third is better if it has gone longer without losing
+// one.
 Member ChooseRatifiedPrimary(const EpochBuilder& builder, const ReportTable& reports, GroupId group, Member winner) {
-  if (!reports.GetBallotAge(group) || !reports.IsOnProbation(winner.node)) return winner;
+  if (!reports.GetBallotAge(group)) return winner;
+  const auto rank = [&](NodeId node) {
+    return std::pair(reports.IsOnProbation(node),
+                     reports.IsDisplaced(node) ? reports.GetObservation(node).displacement_time : TimePoint::min());
+  };
   const GroupRow& row = builder.GetRow(group);
-  const auto replacement = std::ranges::find_if(row.voters, [&](Member voter) {
-    return voter != row.primary && builder.IsLive(voter) && GetImpairment(builder.GetNode(voter.node)) == 0 &&
-           builder.GetNode(voter.node).incarnation != Incarnation(builder.GetEpoch()) &&
-           Contains(row.targets, voter.node) && reports.IsListed(group, &GroupHealth::current_voters, voter.node) &&
-           !reports.IsOnProbation(voter.node);
+  const auto replacement = std::ranges::find_if(row.targets, [&](NodeId target) {
+    return target != row.primary.node && rank(target) < rank(winner.node) && !reports.IsOnProbation(target) &&
+           MaySucceed(builder, reports, group, &GroupHealth::current_voters, target) && !builder.GetNode(target).full;
   });
-  return replacement != row.voters.end() ? *replacement : winner;
+  return replacement != row.targets.end() ? builder.GetMember(*replacement) : winner;
 }
 
 }  // namespace
@@ -203,16 +203,18 @@ void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const Moni
 
 void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
   std::vector<size_t> handoff_counts(builder.GetNodes().size());
+  size_t noisy_budget = AreMostNodesDisplaced(builder, reports) ? 0 : options.ratifications_per_epoch;
   for (const GroupId group : builder.GetGroupIds()) {
     const GroupRow& row = builder.GetRow(group);
-    const bool is_noisy = reports.GetObservation(row.primary.node).pause >= options.noisy_pause;
+    const bool is_noisy = noisy_budget > 0 && reports.IsDisplacedRepeatedly(row.primary.node);
     if ((row.primary.node == row.targets[0] && !is_noisy) || builder.IsRowEdited(group) ||
         builder.CountLiveVoters(row) < 2)
       continue;
     if (reports.GetBallotAge(group)) continue;
-    const std::optional<Member> successor = ChooseHandoff(builder, reports, options, group);
+    const std::optional<Member> successor = ChooseHandoff(builder, reports, group, is_noisy);
     if (!successor || ++handoff_counts[successor->node] > options.handoffs_per_node) continue;
     KASKADE_COVER("monitor: primary handed off");
+    noisy_budget -= is_noisy ? 1 : 0;
     builder.StartTerm(group, *successor);
   }
 }

@@ -21,7 +21,7 @@ void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports, const M
 // Rule T. Appoints the winners of ballots, and the primaries whose terms are too old to have ballots.
 void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
 
-// Moves primaries off voters that are no longer targets or that pause far longer than another, and back to preferred
+// Moves primaries off voters that are no longer targets or that keep losing ballots, and back to preferred
 // primaries that are past their probation.
 void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
 

@@ -17,6 +17,23 @@ class TakeoverPolicyTest : public testing::Test {
     return GetBallotOwner(GetRow(), cluster_.ballots[0]);
   }
 
+  // Has `winner` report a won ballot in `group`, and waits for the next appointment.
+  void LoseBallot(GroupId group, Member winner) {
+    const GroupRow row = map_.groups[group];
+    Term term = AddToBallot(row.term, 1);
+    while (GetBallotOwner(row, term) != winner) term = AddToBallot(term, 1);
+    cluster_.ballots[group] = term;
+    cluster_.RunFor(3 * cluster_.options.ratification_delay);
+  }
+
+  std::vector<GroupId> ListLedGroups(NodeId node) const {
+    std::vector<GroupId> groups;
+    for (const GroupId group : map_.groups.GetIds()) {
+      if (map_.groups[group].primary.node == node) groups.push_back(group);
+    }
+    return groups;
+  }
+
   MonitorTestCluster cluster_{12, 4, 120};
   const ClusterMap& map_ = cluster_.map;
 };
@@ -75,10 +92,12 @@ TEST_F(TakeoverPolicyTest, AppointsAtOnceOnRequest) {
 TEST_F(TakeoverPolicyTest, RatifiesABallotAndHandsBackAfterAGrowingProbation) {
   cluster_.StartAll();
   const Member preferred = GetRow().primary;
+  const size_t other_group_count = ListLedGroups(preferred.node).size() - 1;
   for (const int factor : {1, 2}) {
     const Member winner = WinBallot();
     cluster_.RunFor(cluster_.options.ratification_delay / 2);
-    EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, map_.groups.GetCount());
+    // The second loss hands off the node's other groups, whose new primaries have not reported yet.
+    EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, map_.groups.GetCount() - (factor - 1) * other_group_count);
     EXPECT_EQ(GetRow().primary, preferred);
     cluster_.RunFor(factor * cluster_.options.displacement_probation - 1s);
     EXPECT_EQ(GetRow().primary, winner);
@@ -87,26 +106,37 @@ TEST_F(TakeoverPolicyTest, RatifiesABallotAndHandsBackAfterAGrowingProbation) {
   }
 }
 
-TEST_F(TakeoverPolicyTest, NoisyPrimaryHandsOffOnlyToAFarQuieterVoter) {
+TEST_F(TakeoverPolicyTest, AppointsTheThirdVoterIfTheWinnerHasLostABallotToo) {
   cluster_.StartAll();
   const GroupRow before = GetRow();
-  const auto report_pauses = [&](uint32_t primary_ms, uint32_t successor_ms, uint32_t third_ms) {
-    for (Duration time{}; time < cluster_.options.handoff_interval + 3s; time += 1s) {
-      cluster_.SendToMonitors(MakeNodePeer(before.primary.node), PauseReport{1000 * primary_ms});
-      cluster_.SendToMonitors(MakeNodePeer(GetSuccessor(before).node), PauseReport{1000 * successor_ms});
-      cluster_.SendToMonitors(MakeNodePeer(GetThirdVoter(before).node), PauseReport{1000 * third_ms});
-      cluster_.RunFor(1s);
-    }
-  };
-  report_pauses(16, 0, 0);
-  report_pauses(64, 32, 24);
-  EXPECT_EQ(GetRow(), before);
-  report_pauses(64, 16, 4);
+  LoseBallot(0, GetSuccessor(before));
+  ASSERT_EQ(GetRow().primary, GetSuccessor(before));
+  LoseBallot(0, before.primary);
   EXPECT_EQ(GetRow().primary, GetThirdVoter(before));
-  report_pauses(16, 0, 4);
-  EXPECT_EQ(GetRow().primary, GetThirdVoter(before));
-  cluster_.RunFor(GetRepetitionTimeout(kPauseReportInterval) + cluster_.options.handoff_interval + 3s);
-  EXPECT_EQ(GetRow().primary, before.primary) << "the reports have expired";
+}
+
+TEST_F(TakeoverPolicyTest, NodeThatLosesBallotsInTwoPausesHandsOffItsOtherGroups) {
+  cluster_.StartAll();
+  const NodeId node = GetRow().primary.node;
+  const std::vector<GroupId> groups = ListLedGroups(node);
+  ASSERT_GT(groups.size(), 2);
+  LoseBallot(groups[0], GetSuccessor(map_.groups[groups[0]]));
+  EXPECT_EQ(ListLedGroups(node).size(), groups.size() - 1);
+  LoseBallot(groups[1], GetSuccessor(map_.groups[groups[1]]));
+  EXPECT_THAT(ListLedGroups(node), testing::IsEmpty());
+  cluster_.RunFor(cluster_.options.displacement_probation);
+  EXPECT_EQ(ListLedGroups(node), groups);
+}
+
+TEST_F(TakeoverPolicyTest, FailureEndsTheProbationOfALostBallot) {
+  cluster_.StartAll();
+  const GroupRow before = GetRow();
+  LoseBallot(0, GetSuccessor(before));
+  cluster_.KillNode(before.primary.node);
+  cluster_.RunFor(1s);
+  cluster_.StartNode(before.primary.node);
+  cluster_.RunFor(cluster_.options.probation + 5s);
+  EXPECT_EQ(GetRow().primary, before.primary);
 }
 
 }  // namespace

@@ -1,0 +1,39 @@
+# The seven remaining stalls
+
+The target for each is a write stall p99 of 50 ms and twice the control, with no group over 250 ms. Messages take 1 ms and syncs 8 ms, so a write takes 12 to 20 ms, and the control is 22 to 25.
+
+| Fault | Floor, and how it is counted | Release 0.2.0 | Now |
+|---|---|---|---|
+| A node hears no peer | 30 ms: an ordinary write's 20, a probe, an offer and an append | 166 to 176 | 50 to 53 on 60 nodes, from 173 |
+| A rack stops gracefully | 25 to 35 ms: a write in flight, and its confirmation in the new term | 97 to 162 | 59 to 69 on 1,000 nodes; 27 to 28 on 12 |
+| It returns | The control | 42 to 193, single groups 810 | 36 to 50 on 1,000 nodes, single groups 58 |
+| A rack returns after its eviction | 33 ms: a write, and the sync of the swap's epoch | 281, on 1,500 nodes | 145 and 274 on 1,000 nodes; 37 on 60 |
+| A node returns wiped, beside clips | The control | 54 to 317 | 39 for the probes, control 35, with 98 MB to copy |
+| A node crashes twice while a rack restarts | The rest of a boot, for groups that have both | 1,700 once | Not reproduced |
+| A silent node in a group with 2 voters | 170 ms; see below | 382 to 404 | 274 to 277, from 429 |
+
+The runs on 1,000 nodes had a quiet machine. The others shared one, at a high priority.
+
+## A node that hears no peer
+
+It answers pings and reads, so only an overdue write shows it. The client asked for a takeover at its second hedge, after 8 times the 75th percentile of writes, and now asks at the first, after twice that percentile. The third voter's probe decides, so a
+slow disk costs only the probe. Two runs also had one or two groups at 57 to 61 ms, half a second or more after the fault; presumably the monitor had just handed them back to that node.
+
+Asking at 1.5 times the percentile would save 8 ms. I dropped it, since such hints would not be bounded by the credit for hedges.
+
+## Two voters
+
+A group with two voters needs a new member, and only a down mark provides one. After the mark come three epochs of 26 ms each, with syncs between them: a new target, and the swaps. That is 125 ms, and with a suspicion and a probe the floor of this design is about 170.
+
+The mark took a report's 50 ms and a timeout of 200. A false mark costs a group those 125 ms, so it pays to wait about as long and no longer: the timeout is now 50 ms, and still grows with the node's lag. The mark came after 148 ms instead of 311.
+
+Not built: choosing the new target in the epoch of the mark, for 26 ms. That epoch does not know yet whether most nodes are down, in which case no data should move. Reaching 50 ms would need a third voter in a live voter's rack, which the rack rule forbids.
+
+## The double crash
+
+About 25 episodes on 12 nodes, at random offsets, gave no wait near 1.7 s. A group that had one voter in the booting rack and one on the crashed node waited for the boot: up to 215 ms, and 340 on a loaded machine. Where the second crash came within 100 ms of the
+node's registration, a few groups had not resumed yet, and waited through the second outage too, for up to 790 ms in all.
+
+## Racks on 1,000 nodes
+
+The same faults on 12 to 60 nodes are near their floors, and at 1,000 nodes the median group is slow too (83 and 101 ms after an eviction). So the cause is presumably the shared CPU: 1,000 processes apply 33 to 46 epochs on 32 cores. I did not profile it.
