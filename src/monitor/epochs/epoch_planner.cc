@@ -200,7 +200,7 @@ void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
            (!builder.GetSettings().maintenance && reports_.GetTimeSinceChange(voter) >= options_.eviction_delay);
   });
   UpdateStandIns(builder, options_, may_move_data);
-  split_policy_.PlanSplits(builder, may_move_data);
+  split_policy_.PlanSplits(builder);
   PlanTargetChanges(builder);
   KeepFormerLearners(builder);
 }

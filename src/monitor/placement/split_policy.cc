@@ -44,7 +44,7 @@ bool SplitPolicy::IsSettled(const MonitorState& state) const {
          (!has_pending_split_ && planned_count_ == ComputeNeededCount(state.map.nodes));
 }
 
-void SplitPolicy::PlanSplits(EpochBuilder& builder, bool may_split) {
+void SplitPolicy::PlanSplits(EpochBuilder& builder) {
   const GroupTree tree = builder.GetBase().map.groups.GetTree();
   if (!IsEnabled(builder.GetSettings()) || tree.root_count == 0 || clock_.now < next_time_) return;
   next_time_ = clock_.now + options_.split_interval;
@@ -67,14 +67,13 @@ void SplitPolicy::PlanSplits(EpochBuilder& builder, bool may_split) {
     const bool is_extra = depth == full_depth && expected_count < planned_count_;
     if (depth >= full_depth && !is_extra && !HasTooManyObjects(group)) continue;
     if (copy_counts.empty()) copy_counts = CountCopies(builder);
-    if (!RequestSplit(builder, group, may_split, copy_counts)) continue;
+    if (!RequestSplit(builder, group, copy_counts)) continue;
     has_pending_split_ = true;
     if (is_extra && builder.IsSplit(group)) ++expected_count;
   }
 }
 
-bool SplitPolicy::RequestSplit(EpochBuilder& builder, GroupId group, bool may_split,
-                               std::vector<uint32_t>& copy_counts) {
+bool SplitPolicy::RequestSplit(EpochBuilder& builder, GroupId group, std::vector<uint32_t>& copy_counts) {
   const VoterSet voters = builder.GetRow(group).voters;
   // After a large addition this keeps the splits just ahead of the moves.
   const auto has_room = [&](Member voter) {
@@ -85,7 +84,7 @@ bool SplitPolicy::RequestSplit(EpochBuilder& builder, GroupId group, bool may_sp
   busy_until_.resize(builder.GetNodes().size(), TimePoint::min());
   const auto has_time = [&](Member voter) { return busy_until_[voter.node] < clock_.now + options_.split_interval; };
   const GroupUsage* usage = reports_.GetUsage().Find(group);
-  if (!may_split || epoch_split_count_ == options_.splits_per_epoch || usage == nullptr || builder.IsRowEdited(group) ||
+  if (epoch_split_count_ == options_.splits_per_epoch || usage == nullptr || builder.IsRowEdited(group) ||
       !std::ranges::all_of(voters, has_time) || !CheckReadyForSplit(builder, reports_, group).ok()) {
     return true;
   }

@@ -17,8 +17,8 @@ class SplitPolicy {
   SplitPolicy(const MonitorOptions& options, const Clock& clock, const ReportTable& reports)
       : options_(options), clock_(clock), reports_(reports) {}
 
-  // Call in each `policy_interval`, before the targets are balanced. Without `may_split` it only updates IsSettled.
-  void PlanSplits(EpochBuilder& builder, bool may_split);
+  // Call in each `policy_interval`, before the targets are balanced.
+  void PlanSplits(EpochBuilder& builder);
   // Whether no split is left that only time or a report delays.
   bool IsSettled(const MonitorState& state) const;
 
@@ -27,7 +27,7 @@ class SplitPolicy {
   size_t ComputeNeededCount(const std::vector<NodeRecord>& nodes) const;
   bool HasTooManyObjects(GroupId group) const;
   // Splits `group` if it is ready and its voters have time for it. Returns false if waiting would not help.
-  bool RequestSplit(EpochBuilder& builder, GroupId group, bool may_split, std::vector<uint32_t>& copy_counts);
+  bool RequestSplit(EpochBuilder& builder, GroupId group, std::vector<uint32_t>& copy_counts);
 
   const MonitorOptions& options_;
   const Clock& clock_;
