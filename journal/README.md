@@ -22,6 +22,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [A metadata-only third voter](third-voter.md)
 - [A stand-in that votes before it has the records](log-only-voter.md)
 - [The fork of a group in a node](split-in-the-node.md)
+- [The fork of a group in the disk store](store-fork.md)
 - [Who reads what before a past member is released](release-verification.md)
 - [A damaged payload in a log tail](damaged-tail.md)
 - [The baseline](baseline.md)

@@ -350,6 +350,22 @@ TEST_F(ForkTest, ScrubAndAuditFindTheDamageOfInheritedPayloads) {
   EXPECT_TRUE(store_.WaitUntil([&] { return count_missing() == 11; })) << count_missing();
 }
 
+TEST_F(ForkTest, MissingRecordInASourceKeepsItsDamagedBytesAfterARestart) {
+  options_.separation_records = 0;
+  CreateStore();
+  WritePuts(1);
+  store_.Sync();
+  ASSERT_EQ(*CorruptStoredObjects(options_.directory, 1), 1);
+  ASSERT_FALSE(store_.Read(0, MakeKey(1)).ok());
+  WriteCheckpoint();
+  store_->ForkGroup(0, kTree);
+  WriteCheckpoint();
+  Reopen();
+  const GroupId owner = FindOwner(std::array{kLower, kUpper}, MakeKey(1));
+  ASSERT_EQ(store_->ScanMissing(owner, 0, 9).size(), 1);
+  EXPECT_NE(store_->Lookup(owner, MakeKey(1)).value().location, 0);
+}
+
 TEST_F(ForkTest, ChildrenInheritTheCoverageOfTheScrub) {
   CreateStore();
   WritePuts(8);

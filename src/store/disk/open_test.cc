@@ -2,9 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "kaskade/batch.h"
 #include "store/files/identity_file.h"
 #include "store/index/sealed_block.h"
-#include "support/store/store_fixture.h"
+#include "support/store/fork_fixture.h"
 
 namespace kaskade {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
-class OpenTest : public StoreFixture {};
+class OpenTest : public ForkFixture {};
 
 TEST_F(OpenTest, RepeatsAnUncountedBootOnlyWithoutAMutation) {
   const auto open_and_get_boot_count = [&] {
@@ -152,13 +153,38 @@ void WriteSample(StoreDriver& store, GroupId group) {
   store->AppendEntry(group, tail_put);
 }
 
+// From format 5 on, group 3 is forked before the checkpoint, and its lower child after it. Neither is separated.
+constexpr GroupTree kSampleTree{4};
+constexpr std::array<GroupId, 3> kForkedSampleGroups = {11, 24, 25};
+
+std::vector<LogEntry> MakeForkedSample() {
+  std::vector<LogEntry> puts;
+  for (int number = 0; puts.size() < 12; ++number) {
+    const std::string key = std::to_string(number);
+    if (kSampleTree.ContainsHash(3, GetKeyHash(key)))
+      puts.push_back(MakePut(puts.size() + 1, key, MakePayload(number, 10)));
+  }
+  return puts;
+}
+
+void ExpectForkedSample(StoreDriver& store) {
+  for (const LogEntry& put : MakeForkedSample()) {
+    for (const GroupId group : kForkedSampleGroups) {
+      const Result<Chunk> chunk = store.Read(group, put.record.key);
+      EXPECT_EQ(chunk.ok() && chunk->data == *put.payload, kSampleTree.ContainsHash(group, GetKeyHash(put.record.key)));
+    }
+  }
+}
+
 Bytes MakePackedSample() { return Bytes::FromString(std::string(130'000, 'p')); }
 
 void ExpectSample(StoreDriver& store, bool has_side_records) {
   const bool has_pack = store->Lookup(2, "packed").has_value();  // From format 4 on.
   EXPECT_TRUE(!has_pack || store.Read(2, "packed")->data == MakePackedSample());
-  const std::vector<StoredGroup> groups = store->TakeRecoveredGroups();
-  ASSERT_EQ(groups.size(), 2);
+  std::vector<StoredGroup> groups = store->TakeRecoveredGroups();
+  ASSERT_EQ(groups.size(), 2 + (has_side_records ? kForkedSampleGroups.size() : 0));
+  if (has_side_records) ExpectForkedSample(store);
+  groups.resize(2);
   for (const auto& [group, snapshot, tail] : groups) {
     EXPECT_EQ(snapshot, (GroupSnapshot{.applied = {1, 3}, .results = {{{1, 1}, {3, 4}}}}));
     EXPECT_EQ(tail.at(0).payload, MakePayload(5, 50));
@@ -179,14 +205,19 @@ void ExpectSample(StoreDriver& store, bool has_side_records) {
 // With KASKADE_SAMPLE_DIRECTORY set, this test saves the sample of the current format there.
 TEST_F(OpenTest, ReadsSampleOfCurrentFormat) {
   options_.compresses_index = true;
+  options_.separation_records = 0;
   options_.fault_switches = std::make_shared<FaultSwitches>();
   options_.file_system = std::make_shared<FileSystem>();
   CreateWithCommitProofs();
   WriteSample(store_, 1);
+  for (const LogEntry& put : MakeForkedSample()) store_.AppendAndApply(3, put);
   options_.fault_switches->ages_store = true;  // That ends with a checkpoint.
   ASSERT_TRUE(store_.WaitUntil([&] { return !options_.fault_switches->ages_store; }));
   EXPECT_TRUE(HasSortedSegment());
+  store_->ForkGroup(3, kSampleTree);
+  WriteCheckpoint();
   WriteSample(store_, 2);
+  store_->ForkGroup(kSampleTree.GetChild(3, 0), kSampleTree);
   ObjectRecord packed = MakePut(10, "packed", MakePackedSample()).record;
   packed.blob = RequestId{3, 7};
   ASSERT_TRUE(store_.StoreBlob(2, *packed.blob, MakePackedSample()).ok());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/instrumentation.h"
 #include "kaskade/batch.h"
 #include "map/retained_key.h"
 #include "store/disk/store_state.h"
@@ -31,17 +32,18 @@ TailEntry RestrictTailEntry(const TailEntry& original, HashRange range) {
   return restricted;
 }
 
-// Returns copies of the puts and tombstones of the shared keys.
-std::vector<RecordPointer> CopySharedRecords(RecordTable& table) {
-  std::vector<RecordPointer> records;
+// Returns the newest version of each shared key. A scan of the RecordTable would sort all of its changes.
+std::map<std::string, RecordPointer> CollectSharedRecords(const GroupIndex& index, const ChangeList& changes) {
+  std::map<std::string, RecordPointer> records;
   for (const std::string_view prefix : {kGroupLocalKeyPrefix, kReleasedBlobKeyPrefix}) {
-    table.Scan({.kind = ScanQuery::Kind::kKeys, .prefix = std::string(prefix), .limit = SIZE_MAX},
-               [&](const RecordView& record) {
-                 if (record.kind != EntryKind::kNoop && IsSharedKey(record.key))
-                   records.push_back(CachedRecord::Create(record, /*missing=*/false, 0));
-                 return true;
-               });
+    index.ScanValues({.first = std::string(prefix), .prefix = std::string(prefix)}, [&](std::string_view value) {
+      const RecordView record = IndexedRecord::Parse(value).record;
+      records[std::string(record.key)] = CachedRecord::Create(record, /*missing=*/false, 0);
+      return true;
+    });
   }
+  for (const RecordPointer& record : changes) records[std::string(record->key())] = record;
+  std::erase_if(records, [](const auto& item) { return !item.second->exists() || !IsSharedKey(item.first); });
   return records;
 }
 
@@ -49,14 +51,13 @@ std::vector<RecordPointer> CopySharedRecords(RecordTable& table) {
 
 // Its time grows with the tail, the retained results, the shared keys and the changes since the last checkpoint.
 void StoreState::ForkGroup(GroupStorage& parent) {
-  parent.records.ForgetDeletedRanges();
-  const std::vector<RecordPointer> shared_records = CopySharedRecords(parent.records);
   const std::array children{&CreateChild(parent, 0), &CreateChild(parent, 1)};
-  parent.records.SplitChanges({&children[0]->records, &children[1]->records});
+  const auto shared_records = CollectSharedRecords(
+      *parent.records.index(), parent.records.SplitChanges({&children[0]->records, &children[1]->records}));
   RetireInstance(parent);
   for (GroupStorage* child : children) {
     UpdateSources(*child);
-    for (const RecordPointer& record : shared_records) {
+    for (const auto& [key, record] : shared_records) {
       accepted_index_bytes += record->GetIndexBytes();
       SetRecord(*child, CachedRecord::Create(record->Parse(), /*missing=*/false, 0));
     }
@@ -77,7 +78,7 @@ GroupStorage& StoreState::CreateChild(const GroupStorage& parent, uint32_t side)
                                               totals, header, RecordCounts{parent.records.counts().max_index});
   child->blob_instance = parent.blob_instance;
   child->is_salvaged_with_loss = parent.is_salvaged_with_loss;
-  child->unused_blobs = parent.unused_blobs;
+  if (side == 0 || !KASKADE_PLANTED_BUG("claim_goes_to_one_child")) child->unused_blobs = parent.unused_blobs;
   child->first_unclaimed_release = parent.first_unclaimed_release;
   child->new_results = parent.new_results;
   child->inherited_result_chunks = parent.inherited_result_chunks;
@@ -108,6 +109,7 @@ void StoreState::UpdateSources(GroupStorage& group) {
   GroupIndex::Pointer pruned = PruneSources(group.records.index());
   RecordCounts counts;
   for (const GroupInstance source : pruned->sources()) counts.Add(retired_instances.at(source).counts, 1);
+  if (KASKADE_PLANTED_BUG("fork_zeroes_missing_count")) counts = {};
   group.records.SetSources(std::move(pruned), counts);
 }
 
@@ -141,6 +143,7 @@ GroupStorage* StoreState::FindOwner(GroupId id, std::string_view key) const {
   while (group == nullptr && tree.CanSplit(id)) {
     id = tree.GetGroupAtDepth(hash, tree.GetDepth(id) + 1);
     group = FindGroup(id);
+    if (KASKADE_PLANTED_BUG("collector_descends_one_level")) break;
   }
   return group;
 }

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/instrumentation.h"
 #include "store/salvaged_position.h"
 
 namespace kaskade {
@@ -323,8 +324,10 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   const std::optional<RequestId> blob = current.has_blob ? current.Parse().blob : std::nullopt;
   size_t claim_count = 0;
   if (blob && !current.missing) {
-    for (GroupStorage* relative : ListRelatives(group.blob_instance))
-      claim_count += relative->unused_blobs.erase(*blob);
+    for (GroupStorage* relative : ListRelatives(group.blob_instance)) {
+      if (relative == &group || !KASKADE_PLANTED_BUG("use_keeps_sibling_claims"))
+        claim_count += relative->unused_blobs.erase(*blob);
+    }
   }
   if (blob && !current.missing && claim_count == 0) {
     // The journal may be that of an earlier build, whose refusals released no blob that needed a search.
@@ -388,7 +391,7 @@ void StoreState::ReleaseBlob(GroupStorage& group, RequestId blob, std::optional<
   const BlobKey key{group.blob_instance, blob};
   if (!unused && !used_size) {
     ReleaseKeptBlob(key);
-  } else if (!FindClaimedSize(key)) {
+  } else if (!FindClaimedSize(key) || KASKADE_PLANTED_BUG("release_ignores_sibling_claims")) {
     // A relative may have given up its claim without a search.
     const bool needs_search =
         !unused.empty() && std::ranges::any_of(ListRelatives(key.instance), [](const GroupStorage* relative) {

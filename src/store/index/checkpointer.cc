@@ -1,5 +1,6 @@
 #include "store/index/checkpointer.h"
 
+#include "base/instrumentation.h"
 #include "store/time_floor.h"
 
 namespace kaskade {
@@ -160,8 +161,9 @@ void Checkpointer::CaptureRemovals(CheckpointJob& job) {
   for (const GroupInstance instance : state_.checkpointed_deleted_instances) {
     const auto retired = state_.retired_instances.extract(instance);
     const GroupInstance blob_instance = retired ? retired.mapped().blob_instance : instance;
-    job.removed_instances.push_back({instance, blob_instance, retired && retired.mapped().is_separated,
-                                     state_.ListRelatives(blob_instance).empty()});
+    job.removed_instances.push_back(
+        {instance, blob_instance, retired && retired.mapped().is_separated,
+         state_.ListRelatives(blob_instance).empty() || KASKADE_PLANTED_BUG("delete_removes_shared_blobs")});
   }
   std::set<GroupInstance> unused_instances;
   for (const auto& [instance, retired] : state_.retired_instances) unused_instances.insert(instance);

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/instrumentation.h"
 #include "base/status.h"
 #include "store/fork.h"
 
@@ -97,7 +98,7 @@ Status GroupIndex::MergeInstances(const IndexRange& range, const EntryVisitor& v
   }
   const auto holds_own_record = [&](const InstanceCursor& cursor) {
     const IndexValue value = cursor.entries.value();
-    if (!value || !cursor.is_source) return value.has_value();
+    if (!value || !cursor.is_source || KASKADE_PLANTED_BUG("scan_ignores_range")) return value.has_value();
     return InheritsKey(range.space == IndexKeySpace::kByKey ? cursor.GetSuffix()
                                                             : RecordView::ParseTrusted(*value).key);
   };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/instrumentation.h"
 #include "store/fork.h"
 
 namespace kaskade {
@@ -58,7 +59,7 @@ void KeyChanges::ResolvePredecessor(const GroupIndex& group, KeyChange& change) 
   RecordPointer previous;
   for (size_t rank = 0; !previous && rank < group.sources().size() && group.InheritsKey(key); ++rank) {
     previous = ReadRecord(group.sources()[rank], key);
-    if (previous) RemoveFromSource(group.sources()[rank], previous);
+    if (previous && !KASKADE_PLANTED_BUG("change_stays_in_source")) RemoveFromSource(group.sources()[rank], previous);
   }
   if (previous) {
     change.predecessor = Predecessor::kAbsent;
@@ -113,7 +114,7 @@ void KeyChanges::SeparateSource(RetiredInstance& source, WorkBudget& budget) {
     budget.Charge(record->GetIndexBytes() + key.size());
     job_.index_garbage.AddReplacement(2 * value.size(), 0);
     const auto heir = std::ranges::find_if(heirs, [&](const GroupIndex* group) { return group->InheritsKey(key); });
-    if (heir != heirs.end()) {
+    if (heir != heirs.end() && (heirs.size() > 1 || !KASKADE_PLANTED_BUG("delete_drops_source"))) {
       changes_[(*heir)->instance()].push_back({record.get()});
       job_.count_changes[(*heir)->instance()].Add(*record, 1);
     } else if (!IsSharedKey(key)) {

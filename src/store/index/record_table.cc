@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "kaskade/batch.h"
+#include "store/fork.h"
+
 namespace kaskade {
 namespace {
 
@@ -319,46 +322,58 @@ void RecordTable::HandleCommit() {
   by_index_ = by_key_ = missing_ = {};
 }
 
-void RecordTable::SplitChanges(const std::array<RecordTable*, 2>& children) {
-  // The last element stands for the shared keys.
-  const auto split_records = [&](const ChangeList& records) {
-    std::array<ChangeList, 3> parts;
-    for (const RecordPointer& record : records) {
-      const auto child = std::ranges::find_if(
-          children, [&](const RecordTable* table) { return table->index_->InheritsKey(record->key()); });
-      parts[child - children.begin()].push_back(record);
+// This is most of a fork's time, so it touches each record once (journal/store-fork.md).
+ChangeList RecordTable::SplitChanges(const std::array<RecordTable*, 2>& children) {
+  constexpr size_t kPrefetchDistance = 8;
+  // Calls `visit` with each of `records` and its child, which is null for a shared key.
+  const auto visit_records = [&](auto& records, const auto& visit) {
+    for (size_t rank = 0; rank < records.size(); ++rank) {
+      if (rank + kPrefetchDistance < records.size()) records[rank + kPrefetchDistance]->PrefetchMemory();
+      const std::string_view key = records[rank]->key();
+      const uint64_t hash = GetKeyHash(key);
+      RecordTable* child = children[children[0]->index_->range().ContainsHash(hash) ? 0 : 1];
+      visit(records[rank], !IsSharedKey(key) && child->index_->range().ContainsHash(hash) ? child : nullptr);
     }
-    return parts;
   };
-  std::array<ChangeList, 3> frozen = split_records(frozen_changes_ ? *frozen_changes_ : ChangeList());
-  std::array<ChangeList, 3> active = split_records(changes_);
-  std::array<ChangeList, 3> replaced = split_records(replaced_records_);
-  for (size_t side = 0; side < active.size(); ++side) {
-    RecordCounts difference;
-    for (const RecordPointer& record : active[side]) {
-      if (!record->superseded) difference.Add(*record, 1);
-    }
-    for (const RecordPointer& record : replaced[side]) difference.Add(*record, -1);
-    counts_.Add(difference, -1);
-    if (side == children.size()) break;
-    RecordTable& child = *children[side];
-    child.counts_.Add(difference, 1);
-    child.records_.reserve(frozen[side].size() + active[side].size());
-    for (const ChangeList* changes : {&frozen[side], &active[side]}) {
-      for (const RecordPointer& record : *changes) {
-        if (!record->superseded) child.CountMemory(*child.records_.emplace(record).first->record, 1);
-      }
-    }
-    child.frozen_changes_ = std::make_shared<const ChangeList>(std::move(frozen[side]));
-    child.changes_ = std::move(active[side]);
-    child.replaced_records_ = std::move(replaced[side]);
-    child.has_no_kept_locations_ = has_no_kept_locations_;
-    child.missing_lower_bound_ = missing_lower_bound_;
+  ChangeList shared_changes;
+  const auto add_to_cache = [&](const RecordPointer& record, RecordTable* child) {
+    if (record->superseded) return;
+    if (child == nullptr) return shared_changes.push_back(record);
+    child->records_.insert(Slot(record));
+    child->CountMemory(*record, 1);
+  };
+  const auto move_counts = [this](const CachedRecord& record, RecordTable* child, int64_t sign) {
+    counts_.Add(record, -sign);
+    if (child != nullptr) child->counts_.Add(record, sign);
+  };
+  const ChangeList no_changes;
+  const ChangeList& frozen_changes = frozen_changes_ ? *frozen_changes_ : no_changes;
+  for (RecordTable* child : children) {
+    child->records_.reserve((frozen_changes.size() + changes_.size()) * 9 / 16);
+    child->missing_lower_bound_ = missing_lower_bound_;
   }
+  std::array<ChangeList, 2> frozen_parts;
+  visit_records(frozen_changes, [&](const RecordPointer& record, RecordTable* child) {
+    add_to_cache(record, child);
+    if (child != nullptr) frozen_parts[child == children[0] ? 0 : 1].push_back(record);
+  });
+  for (const size_t side : {0, 1})
+    children[side]->frozen_changes_ = std::make_shared<const ChangeList>(std::move(frozen_parts[side]));
+  visit_records(changes_, [&](RecordPointer& record, RecordTable* child) {
+    if (!record->superseded) move_counts(*record, child, 1);
+    add_to_cache(record, child);
+    if (child != nullptr) child->changes_.push_back(std::move(record));
+  });
+  visit_records(replaced_records_, [&](RecordPointer& record, RecordTable* child) {
+    move_counts(*record, child, -1);
+    if (child != nullptr) child->replaced_records_.push_back(std::move(record));
+  });
+  return shared_changes;
 }
 
 void RecordTable::SetSources(GroupIndex::Pointer index, const RecordCounts& source_counts) {
   index_ = std::move(index);
+  if (source_counts.missing_count > source_counts_.missing_count) has_no_kept_locations_ = false;
   counts_.Add(std::exchange(source_counts_, source_counts), -1);
   counts_.Add(source_counts, 1);
 }

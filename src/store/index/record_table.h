@@ -103,16 +103,14 @@ class RecordTable {
   // Store::ScanKeys.
   KeyScan ScanKeys(std::string_view prefix, std::string_view start_after, bool may_wait, const KeySelector& select);
 
-  // Has the next scans visit all tombstones again.
-  void ForgetDeletedRanges() { deleted_ranges_ = {}; }
-
   // Ends the active generation, and returns its changes. Requires: the previous one is committed.
   std::shared_ptr<const ChangeList> FreezeChanges();
   void HandleCommit();
 
-  // Gives the uncommitted changes to the new tables of `children`, apart from those of shared keys. The counts of this
-  // table then describe its instance as the running checkpoint leaves it.
-  void SplitChanges(const std::array<RecordTable*, 2>& children);
+  // Gives the uncommitted changes to the new tables of `children`, and returns those of the shared keys, newest
+  // versions only. The counts of this table then describe its instance as the running checkpoint leaves it, and it may
+  // only be counted and destroyed.
+  ChangeList SplitChanges(const std::array<RecordTable*, 2>& children);
   // `source_counts` are those of all sources of `index`.
   void SetSources(GroupIndex::Pointer index, const RecordCounts& source_counts);
   // The group's own instance and its changes. A change may subtract a record that is still in a source.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "base/instrumentation.h"
 #include "base/status.h"
 
 namespace kaskade {
@@ -217,6 +218,7 @@ class JournalReplay {
     if (operation.kind == OperationKind::kFork) state_.tree = {operation.root_count};
     // The lost batches held the forks that have created the group, or the deletions of its descendants.
     while (const GroupStorage* ancestor = state_.FindAncestor(id)) {
+      if (KASKADE_PLANTED_BUG("salvage_ignores_lost_fork")) break;
       const GroupId parent = ancestor->header.id;
       state_.Execute({.kind = OperationKind::kFork, .group = parent, .root_count = state_.tree.root_count});
       --state_.sequence;

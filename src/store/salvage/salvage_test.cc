@@ -238,7 +238,13 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
     const std::string state = OpenDamaged(damage);
     ASSERT_EQ(store_->GetIdentity().store_id != identity_.store_id, damages_journal_ && has_reported_loss_);
     for (GroupId group = 0; group < kWorkloadGroupIdLimit; ++group) {
-      ASSERT_TRUE(IsDamagedGroup(state, group) ? has_reported_loss_ : is_right(state, group)) << state << expected_;
+      // Nothing of it may be left, or old survivors may have had it forked. The loss mark then stands for it.
+      const bool is_lost = GetParam() == StoreLayout::kForkedGroups && damages_journal_ && has_reported_loss_ &&
+                           SelectGroup(state, group).empty();
+      ASSERT_TRUE(IsDamagedGroup(state, group) ? has_reported_loss_ : is_lost || is_right(state, group))
+          << "group " << group << ":\n"
+          << SelectGroup(state, group) << "instead of\n"
+          << SelectGroup(expected_, group);
       std::vector<ObjectRecord> puts = store_->ScanByIndex(group, 0, SIZE_MAX);
       ASSERT_TRUE(HasOneEntryForEachIndex(puts)) << state;
       std::erase_if(puts, [](const ObjectRecord& record) { return record.kind != EntryKind::kPut; });

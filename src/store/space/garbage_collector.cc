@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "base/instrumentation.h"
 #include "base/status.h"
 #include "store/index/record_cursor.h"
 
@@ -289,6 +290,7 @@ void GarbageCollector::FinishStep(const std::shared_ptr<Step>& step) {
   for (Candidate& candidate : step->copying) {
     GroupStorage* group = state_.FindGroup(candidate.group, candidate.group_index->instance());
     if (group == nullptr) {
+      if (KASKADE_PLANTED_BUG("collector_drops_forked_step")) continue;
       // After a fork, the step may have looked for a record that had moved to a child. The next step repeats it.
       (step->is_sort ? sort_->candidates : step->next)
           .push_back({candidate.group, candidate.index, std::move(candidate.key), candidate.size, candidate.location});
@@ -409,6 +411,7 @@ void GarbageCollector::ContinueVictim(const std::shared_ptr<Step>& step) {
 void GarbageCollector::FilterCandidates(Step& step) const {
   std::erase_if(step.copying, [this](Candidate& candidate) {
     GroupStorage* group = state_.FindOwner(candidate.group, candidate.key);
+    if (KASKADE_PLANTED_BUG("collector_uses_written_group")) group = state_.FindGroup(candidate.group);
     if (group == nullptr) return true;
     candidate.group = group->header.id;
     candidate.group_index = group->records.index();

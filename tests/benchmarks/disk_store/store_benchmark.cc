@@ -11,7 +11,9 @@
 #include <numeric>
 #include <random>
 
+#include "kaskade/batch.h"
 #include "store/files/file_system.h"
+#include "support/store/saved_checkpoint.h"
 #include "support/store/store_driver.h"
 
 namespace kaskade {
@@ -19,6 +21,8 @@ namespace {
 
 constexpr uint64_t kOverheadBytes = 270;  // What a new object adds to the journal and the index, besides its payload.
 constexpr uint64_t kDeleteFlag = uint64_t{1} << 63;  // In an object number, has Write delete the object.
+
+constexpr GroupTree kTree{1};
 
 struct Settings {
   std::string scenario;
@@ -70,6 +74,7 @@ class Benchmark {
     if (settings_.scenario == "blobs") return RunBlobs();
     Write("create", settings_.object_count, [](uint64_t number) { return number; });
     if (settings_.scenario == "cold") return RunCold();
+    if (settings_.scenario == "fork") return RunFork();
     if (settings_.deletes) return RunDeletes();
     Write("overwrite", settings_.operation_count, [this](uint64_t) { return DrawObject(); });
     if (settings_.scenario == "full") {
@@ -123,7 +128,9 @@ class Benchmark {
     return (static_cast<uint64_t>(rank) - 1) * 2'654'435'761 % settings_.object_count;
   }
 
-  GroupId GetGroup(uint64_t object) const { return object % settings_.group_count; }
+  GroupId GetGroup(uint64_t object) const {
+    return depth_ == 0 ? object % settings_.group_count : kTree.GetGroupAtDepth(GetKeyHash(MakeKey(object)), depth_);
+  }
   static std::string MakeKey(uint64_t object) { return fmt::format("clip/{:016x}", object * 0x9E3779B97F4A7C15); }
 
   LogEntry MakeEntry(uint64_t object) {
@@ -142,7 +149,7 @@ class Benchmark {
       const TimePoint first_time = std::chrono::steady_clock::now();
       std::vector<std::pair<GroupId, LogEntry>> batch;
       for (uint64_t number = 0; number < count; batch.clear()) {
-        if (settings_.writes_per_second != 0) {
+        if (settings_.writes_per_second != 0 && settings_.scenario != "fork") {
           const auto due_time =
               first_time + std::chrono::microseconds(number * 1'000'000 / settings_.writes_per_second);
           WaitUntil([&] { return std::chrono::steady_clock::now() >= due_time; });
@@ -164,8 +171,7 @@ class Benchmark {
         }
         store_.Sync();
         for (const auto& [group, entry] : batch) {
-          store_->ApplyEntry(group, entry);
-          if (entry.index() % 1024 == 0 && entry.index() > 16384) store_->TrimResults(group, entry.index() - 16384, 0);
+          ApplyAndTrim(group, entry);
           if (settings_.deletes && entry.index() % 8192 == 0 && entry.index() > 65536) {
             store_->PurgeTombstones(group, entry.index() - 65536);
           }
@@ -253,6 +259,84 @@ class Benchmark {
     }
   }
 
+  // Forks one group while it is idle, and its children under load. A load's batch is one sync of puts and as many gets.
+  void RunFork() {
+    store_->EnableCommitProofs();
+    RunMixedLoad("load", [end_time = GetSeconds() + 3] { return GetSeconds() > end_time; });
+    ForkGroups();
+    Measure("idle separation", settings_.object_count, [&] {
+      while (!store_.WaitUntil([&] { return IsSeparated(); }, {})) {
+      }
+    });
+    RunMixedLoad("load", [end_time = GetSeconds() + 3] { return GetSeconds() > end_time; });
+    ForkGroups();
+    RunMixedLoad("load in separation", [&] { return IsSeparated(); });
+  }
+
+  void ForkGroups() {
+    last_indexes_.resize(2 * kTree.GetWidth(depth_ + 1));
+    for (GroupId group = kTree.GetWidth(depth_) - 1; group < 2 * kTree.GetWidth(depth_) - 1; ++group) {
+      const double start_time = GetSeconds();
+      const double start_cpu = GetCpuSeconds(RUSAGE_THREAD);
+      store_->ForkGroup(group, kTree);
+      store_.Poll();
+      fmt::print("fork of group {}: {:.2f} ms, CPU {:.2f} ms\n", group, (GetSeconds() - start_time) * 1e3,
+                 (GetCpuSeconds(RUSAGE_THREAD) - start_cpu) * 1e3);
+      for (const GroupId child : kTree.GetChildren(group)) last_indexes_[child] = last_indexes_[group];
+    }
+    ++depth_;
+    fork_sequence_ = store_->RequestSync();
+  }
+
+  bool IsSeparated() {
+    if (GetSeconds() < next_check_seconds_) return false;
+    next_check_seconds_ = GetSeconds() + 0.1;
+    const Checkpoint checkpoint = ReadSavedCheckpoint(Layout{settings_.store.directory});
+    return checkpoint.sequence >= fork_sequence_ && checkpoint.forks &&
+           std::ranges::all_of(checkpoint.forks->retired_instances, &RetiredInstance::is_separated);
+  }
+
+  void RunMixedLoad(std::string_view name, const std::function<bool()>& is_done) {
+    std::vector<double> put_seconds;
+    std::vector<double> get_seconds;
+    uint64_t max_used_bytes = 0;
+    const double first_time = GetSeconds();
+    for (uint64_t count = 0; !is_done(); count += settings_.batch_size) {
+      const auto rate = static_cast<double>(settings_.writes_per_second);
+      WaitUntil([&] { return rate == 0 || GetSeconds() >= first_time + static_cast<double>(count) / rate; });
+      double start_time = GetSeconds();
+      WaitUntil([&] { return !store_->IsBacklogged(); });
+      std::vector<std::pair<GroupId, LogEntry>> batch;
+      while (batch.size() < settings_.batch_size) {
+        const uint64_t object = DrawObject();
+        const auto& [group, entry] = batch.emplace_back(GetGroup(object), MakeEntry(object));
+        store_->AppendEntry(group, entry);
+      }
+      store_.Sync();
+      for (const auto& [group, entry] : batch) ApplyAndTrim(group, entry);
+      put_seconds.push_back(GetSeconds() - start_time);
+      for (uint64_t number = 0; number < settings_.batch_size; ++number) {
+        const uint64_t object = DrawObject();
+        start_time = GetSeconds();
+        KASKADE_CHECK(store_.Read(GetGroup(object), MakeKey(object))->crc32c == payload_.crc32c);
+        get_seconds.push_back(GetSeconds() - start_time);
+      }
+      max_used_bytes = std::max(max_used_bytes, store_->GetStatistics().used_bytes);
+    }
+    fmt::print("{:<19}{:6.2f} s, peak used {} MB", name, GetSeconds() - first_time, max_used_bytes >> 20);
+    for (auto [label, seconds] : {std::pair("put", &put_seconds), {"get", &get_seconds}}) {
+      std::ranges::sort(*seconds);
+      fmt::print(", {} ms p50 {:.3f} p99 {:.3f} max {:.1f}", label, seconds->at(seconds->size() / 2) * 1e3,
+                 seconds->at(seconds->size() * 99 / 100) * 1e3, seconds->back() * 1e3);
+    }
+    fmt::print("\n");
+  }
+
+  void ApplyAndTrim(GroupId group, const LogEntry& entry) {
+    store_->ApplyEntry(group, entry);
+    if (entry.index() % 1024 == 0 && entry.index() > 16384) store_->TrimResults(group, entry.index() - 16384, 0);
+  }
+
   // Calls `visit` for all records that `scan` returns, a page of each group in turn, with one sync for each turn.
   template <typename Scan>
   void VisitPages(Scan scan, const std::function<void(GroupId, const ObjectRecord&)>& visit) {
@@ -326,7 +410,10 @@ class Benchmark {
   std::vector<LogIndex> last_indexes_;
   std::mt19937_64 random_{1};
   std::vector<double> batch_seconds_;
+  int depth_ = 0;  // Of the forked groups.
   uint64_t put_count_ = 0;
+  Sequence fork_sequence_ = 0;
+  double next_check_seconds_ = 0;
   uint64_t refused_count_ = 0;  // Batches that found the store full.
 };
 
@@ -335,7 +422,7 @@ int RunBenchmark(int argument_count, char** arguments) {
   CLI::App app("Measures the disk store");
   app.add_option("scenario", settings.scenario)
       ->required()
-      ->check(CLI::IsMember({"objects", "full", "cold", "catch-up", "blobs"}));
+      ->check(CLI::IsMember({"objects", "full", "cold", "catch-up", "blobs", "fork"}));
   app.add_option("directory", settings.store.directory, "Created, and deleted at the end")
       ->required()
       ->check(CLI::NonexistentPath);
@@ -349,11 +436,13 @@ int RunBenchmark(int argument_count, char** arguments) {
   app.add_option("--payload-cache-bytes", settings.store.payload_cache_bytes);
   app.add_option("--checkpoint-records", settings.store.checkpoint_records);
   app.add_flag("--deletes", settings.deletes, "After the creates, four passes of overwrites, deletes and creates");
+  app.add_option("--separation-records", settings.store.separation_records);
   app.add_flag("--skewed", settings.skewed);
   CLI11_PARSE(app, argument_count, arguments);
   if (settings.scenario == "blobs" && (settings.object_bytes == 0 || settings.object_bytes % (1 << 20) != 0)) {
     throw std::invalid_argument("--object-bytes must be a multiple of 1048576");
   }
+  if (settings.scenario == "fork") settings.group_count = 1;
   Benchmark(settings).Run();
   std::filesystem::remove_all(settings.store.directory);
   return 0;

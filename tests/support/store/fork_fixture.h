@@ -2,10 +2,9 @@
 
 // For tests.
 
-#include "base/codec.h"
 #include "store/files/fault_injection.h"
-#include "store/index/checkpoint_format.h"
-#include "store/index/index_manifest.h"
+#include "store/reserved_groups.h"
+#include "support/store/saved_checkpoint.h"
 #include "support/store/store_fixture.h"
 
 namespace kaskade {
@@ -13,26 +12,15 @@ namespace kaskade {
 // Observes the separation and the release of space through the checkpoints on disk.
 class ForkFixture : public StoreFixture {
  protected:
-  // Returns an empty one if there is none, or if it is being replaced.
-  Checkpoint ReadCheckpoint() const {
-    std::vector<std::filesystem::path> paths = ListFiles(GetLayout().index());
-    std::erase_if(paths, [](const std::filesystem::path& path) { return path.extension() != ".backup"; });
-    if (paths.empty()) return {};
-    const Result<std::string> encoded = ReadSealedManifest(paths.back(), FlippedBit::kReject);
-    if (!encoded.ok()) return {};
-    return Decode<Checkpoint>(Decode<ManifestBackup>(*encoded).value().checkpoint).value_or(Checkpoint());
-  }
-
   // Waits for a checkpoint that covers all mutations so far and satisfies `is_done`, and returns it.
   std::optional<Checkpoint> WaitForCheckpoint(const std::function<bool(const Checkpoint&)>& is_done) {
     // A deleted group starts checkpoints.
-    constexpr GroupId kScratchGroup = UINT32_MAX - 2;
-    store_->PurgeTombstones(kScratchGroup, 0);
-    store_->DeleteGroup(kScratchGroup);
+    store_->PurgeTombstones(kLossMarkGroup, 0);
+    store_->DeleteGroup(kLossMarkGroup);
     const Sequence sequence = store_->RequestSync();
     Checkpoint checkpoint;
     const bool is_found = store_.WaitUntil([&] {
-      checkpoint = ReadCheckpoint();
+      checkpoint = ReadSavedCheckpoint(GetLayout());
       return checkpoint.sequence >= sequence && checkpoint.deleted_instances.empty() && is_done(checkpoint);
     });
     return is_found ? std::optional(std::move(checkpoint)) : std::nullopt;
