@@ -72,3 +72,36 @@ Another 609 pages failed by a defect of `bench`, now fixed: they showed the keys
 
 **Question for many machines.** On one machine, injected CPU bursts no longer cause takeovers once nodes report their pauses. Does that hold for the noise of real hosts, and what does it cost the stall of a real failure?
 Twelve racks answer that, with the commits before and after the change alternating on the same machines.
+
+It did not hold. 240 nodes on 12 machines served 1,350 requests a second each, and the hosts withheld 0.7 cores of the median machine and 2.9 of the worst. Three runs of each commit, with 8,000 groups:
+
+| | False takeovers in 25 s | Write stall p99 in ms: control | Silent rack |
+|---|---|---|---|
+| Before | 1,603; 2,729; 1,899 | 115; 121; 97 | 250; 115; 138 |
+| With pause reports | 1,725; 3,701; 2,615 | 91; 148; 113 | 373; 186; 241 |
+
+A replaced primary answered again after 59 ms in the median case, and 299 ms at p99. These are real pauses of a whole machine's network, rare for each machine, so nothing can learn them. Pause reports were removed.
+
+## The whole job
+
+**Question for many machines.** Does the user's job as a whole run without a failed request: S3, 4 KB to 64 MB, listings, 1,350 requests a second for each node, and a silent rack during a refill?
+
+Commit 003b3268, which still had pause reports, on the same machines: 12 racks of 5 nodes, 2 index servers, and 7 machines with a generator and a gateway of 4 threads each. The load is `workloads/whole-job.json`; one run of each column.
+Neither had a violation, a failed request or a false down mark, and the cluster was clean 2.4 and 2.7 s after the rack's return.
+
+| In ms | Through S3 | Native | Limit |
+|---|---|---|---|
+| Read: median, p99 | 15, 209 | 12, 41 | 10: one round trip |
+| Write | 21, 170 | 20, 50 | 21: two round trips and a sync |
+| Page of a listing | 62, 270 | 40, 88 | 20: two round trips |
+| Write stall, control: p50, p99, last | 95, 217, 1,110 | 54, 198, 1,893 | 21; 240 for 64 MB on this network |
+| Write stall, a node crashes | 255, 700, 714 | 40, 97, 108 | 42 |
+| Write stall, silent rack during the refill | 166, 403, 818 | 70, 279, 1,277 | 42 |
+
+**Where the time goes.** Nothing is busy. Of 8 cores, the median rack has 0.9 in nodes and 6.4 idle; the median gateway machine has 1.6 in the gateway, 0.7 in the generator, 5 idle and 0.8 withheld. Requests wait.
+
+**Why the last were last.** Through S3, one or two of the seven gateways at a time had a backlog of 200 to 1,000 ms for a few seconds, whether or not a fault was near. In the window of the node's crash, the median group's stall was 32 to 73 ms at six gateways and 659 at the seventh.
+Without objects over 32 KB, two gateways still had a read p99 of 158 and 219 ms, and three under 50. The slow ones are those whose generator lags most, so their hosts paused them, but a lag p99 of 12 ms became a read p99 of 528. Native clients with a lag of 5 ms had 46 to 63.
+I have not found what amplifies it. A thread that is 40% busy needs long to work off a pause, and with shared connections each paused thread may delay the others. In the native run the last were the objects of 64 MB.
+
+**What the test network limits.** A machine sends at most about 270 MB/s, so the mean object has 10 KB where the user's has 250, and a round trip takes 10 ms. The stores held 2 GB. **Extrapolated:** that 2,400 nodes behave as these 60 at the same load for each.
