@@ -210,13 +210,16 @@ bool EpochPlanner::PlanTargetChanges(EpochBuilder& builder) {
   const Duration resize_interval = 25us * builder.GetGroupCount();
   const uint64_t usage_version = reports_.GetUsage().GetVersion();
   const bool is_unchanged = !builder.HasChanges();
+  const bool expects_splits = !split_policy_.IsSettled(state_);
   if (is_unchanged && idle_step_ && idle_step_->epoch == state_.map.epoch &&
+      idle_step_->expects_splits == expects_splits &&
       (idle_step_->usage_version == usage_version || clock_.now < idle_step_->time + resize_interval)) {
     return !idle_step_->has_deferred_move;
   }
-  const PlacementStep step = RebalanceTargets(builder, reports_, options_, /*expects_splits=*/false);
+  const PlacementStep step = RebalanceTargets(builder, reports_, options_, expects_splits);
   const bool is_idle = step.changed_groups.empty() && !step.is_cut_short;
-  if (is_idle && is_unchanged) idle_step_ = {state_.map.epoch, usage_version, clock_.now, step.has_deferred_move};
+  if (is_idle && is_unchanged)
+    idle_step_ = {state_.map.epoch, usage_version, clock_.now, step.has_deferred_move, expects_splits};
   return is_idle && !step.has_deferred_move;
 }
 

@@ -54,6 +54,7 @@ class EpochPlanner {
     uint64_t usage_version = 0;
     TimePoint time;
     bool has_deferred_move = false;
+    bool expects_splits = false;
   };
 
   bool IsColdStart() const;
