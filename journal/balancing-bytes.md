@@ -34,7 +34,7 @@ The emptiest node takes from the fullest. Three details keep the moves near the 
 
 Primaries are balanced by range width, and only once no host is at its limit. A move takes the preferred primary with it, so earlier swaps would be undone, each with a handoff.
 
-`map_test --gtest_filter='PlacementGrowth*'` has the figures of [performance.md](../docs/performance.md#growth). Sizes that oscillate by 3% moved 0.2% of the replicas in the last 100 of 200 rounds.
+[performance.md](../docs/performance.md#growth) has the figures. In the simulation, sizes that oscillate by 3% moved 0.2% of the replicas in the last 100 of 200 rounds.
 
 ### A step's time
 
@@ -52,6 +52,26 @@ Each primary counts at its own time, and leads a third of its node's groups, so 
 The cost: while the data grew by 2% a second, new nodes stopped 5% below their share, and the cluster counted as clean. They get the rest when the growth slows.
 Calling such a cluster unclean was rejected, since `wait-clean` would never return beside steady churn on small disks.
 
+## What missed: the clients' p99
+
+I had expected the limit of each host to pace a growth. It does for large groups. Small ones move 64 at a time for each host, so hundreds of hosts ran at the monitor's limit of 1,000 moves a second.
+In the runs from 12 to 600 nodes on 32 cores, the p99 followed the rate of row changes:
+
+| Nodes | Rows a second, over 10 s | Median read and write p99 of 200 ms steps, ms |
+|---|---|---|
+| Any | Under 100 | 3–4, 19–21 |
+| 36 | 300 | 5, 21–23 |
+| 108 | 1,200–1,400 | 5–7, 22–23 |
+| 300 | 1,800–3,700 | 40–160, 50–170 |
+| 600 | 2,100–4,400 | 150–300, 130–300 |
+| 300 or 600 | About 500 | 4–6, 19–22 |
+
+The generator itself lagged by 100 ms in the slow phases, and there were 2,000 to 2,900 false takeovers, so the one machine was saturated; I did not profile by what.
+The monitor now starts 100 optional moves in each step, which should give about 700 rows a second. In the simulation that moved 0.99 to 1.02 times the minimum, took at most 13 ms for a step, and lowered the peers at 320 nodes from 81 to 53.
+It was not run on 600 nodes again. Moves of real groups take minutes, so the limit does not slow them.
+
+Reads will probably still miss 1.25 times. My unverified explanation is that a client's first request after a change of a row takes another round trip, so the p99 rises once rows change at over 1% of the request rate.
+
 ## An empty cluster
 
 With few objects, the relative sizes swing with each put and delete. A cluster below a fill of 5% is therefore planned as if the missing bytes were spread evenly over the hashes, as the data to come will be.
@@ -61,7 +81,7 @@ The cost is that fills of a nearly empty cluster are only as even as the hashes.
 ## Garbage
 
 The balancer counts live bytes. `used_bytes` includes garbage, which a store with space tolerates up to its live bytes, and a node that has given groups away has much of it.
-Balancing `used_bytes` would move data because of space that the store can free at will.
+After the growth to 600 nodes, the used bytes of the worst disk were 2.4 times the mean. Balancing `used_bytes` would move data because of space that the store can free at will.
 
 ## Weights
 

@@ -58,7 +58,9 @@ PlacementStep RebalanceGroups(const std::vector<PlacementNode>& nodes, std::vect
   const bool is_cut_short = !balancer.ReplaceInvalidTargets();
   balancer.EvenOutSizes();
   // A move can take the preferred primary with it, so an earlier swap would often be undone, at the cost of a handoff.
-  if (!balancer.HasBusyHost()) BalancePrimaries(domains.GetShares(), groups, changed_groups, limits.max_changes);
+  if (!balancer.HasBusyHost())
+    BalancePrimaries(domains.GetShares(), groups, changed_groups,
+                     std::min(limits.max_changes, limits.max_optional_changes));
   return {{changed_groups.begin(), changed_groups.end()}, balancer.HasDeferredMove(), is_cut_short};
 }
 

@@ -33,6 +33,7 @@ struct PlacementGroup {
 
 struct PlacementLimits {
   size_t max_changes = SIZE_MAX;
+  size_t max_optional_changes = SIZE_MAX;  // No change that only evens out follows this many of any kind.
   double moves_per_host = std::numeric_limits<double>::infinity();
   size_t max_checks = SIZE_MAX;  // Of nodes and groups in each search, which bounds the time of a step.
   bool expects_splits = false;   // No move then carries a node past its share, since halves will fit better.

@@ -18,7 +18,8 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kGroupsPerNode = 33;
-constexpr PlacementLimits kLimits{.max_changes = 500, .moves_per_host = 8, .max_checks = 200'000};
+constexpr PlacementLimits kLimits{
+    .max_changes = 500, .max_optional_changes = 100, .moves_per_host = 8, .max_checks = 200'000};
 
 class SimulatedCluster {
  public:
@@ -72,7 +73,7 @@ class SimulatedCluster {
       StartStep();
       std::vector<PlacementGroup> planned = groups;
       const std::clock_t start_time = std::clock();
-      const PlacementStep step = RebalanceGroups(nodes, planned, kLimits, random_());
+      const PlacementStep step = RebalanceGroups(nodes, planned, limits, random_());
       max_step_ms = std::max(max_step_ms, 1e3 * static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC);
       if (step.changed_groups.empty() && moves_.empty() && !step.is_cut_short) return moved_size;
       for (const size_t index : step.changed_groups) moved_size += ApplyTargets(index, planned[index].targets);
@@ -132,6 +133,7 @@ class SimulatedCluster {
 
   std::vector<PlacementNode> nodes;
   std::vector<PlacementGroup> groups;
+  PlacementLimits limits = kLimits;
   double max_step_ms = 0;
 
  private:
@@ -207,8 +209,14 @@ void GrowAndCheck(SimulatedCluster& cluster, const std::vector<size_t>& node_cou
   }
 }
 
+TEST(PlacementGrowthTest, GrowsByRacks) {
+  SimulatedCluster cluster(AssignToGrowingRacks, 12);
+  GrowAndCheck(cluster, {24, 48, 120, 160, 320, 321});
+}
+
 TEST(PlacementGrowthTest, GrowsFrom12To2400Nodes) {
   SimulatedCluster cluster(AssignToGrowingRacks, 12);
+  cluster.limits.max_optional_changes = SIZE_MAX;  // The monitor's limit would make the test 4 times as long.
   GrowAndCheck(cluster, {24, 48, 120, 160, 320, 600, 1200, 1240, 2400, 2401});
 }
 

@@ -120,6 +120,7 @@ void ReplicaBalancer::EvenOutFirstPlacement() {
 
 void ReplicaBalancer::EvenOutSizes() {
   if (std::ranges::none_of(ranked_nodes_, [&](const Rank& rank) { return IsUnbalanced(rank.node); })) return;
+  max_changes_ = std::min(limits_.max_changes, limits_.max_optional_changes);
   groups_by_node_.resize(nodes_.size());
   is_holder_.resize(nodes_.size());
   for (uint32_t index = 0; index < groups_.size(); ++index) {
@@ -207,7 +208,7 @@ void ReplicaBalancer::MoveBundle(size_t index, NodeId source, NodeId destination
   check_count_ += groups_by_node_[source].size();
   for (const uint32_t other : groups_by_node_[source]) {
     const PlacementGroup& group = groups_[other];
-    if (bundle_size == kMaxBundleSize || changed_groups_.size() >= limits_.max_changes) return;
+    if (bundle_size == kMaxBundleSize || changed_groups_.size() >= max_changes_) return;
     if (!group.may_move || !std::ranges::is_permutation(group.targets, targets)) continue;
     if (std::min(GetExcess(source), -GetExcess(destination)) <
         group.size * (limits_.expects_splits ? 1 : kSizeMargin / 2))

@@ -53,7 +53,7 @@ class ReplicaBalancer {
     bool has_passed_source = false;
   };
 
-  bool HasBudget() const { return changed_groups_.size() < limits_.max_changes && check_count_ < limits_.max_checks; }
+  bool HasBudget() const { return changed_groups_.size() < max_changes_ && check_count_ < limits_.max_checks; }
   double GetExcess(NodeId node) const { return loads_[node] - shares_[node]; }
   bool IsUnbalanced(NodeId node) const;
   bool IsBusy(NodeId node, double move_cost) const;
@@ -89,6 +89,7 @@ class ReplicaBalancer {
   // Sources, each with a fit class of destinations that none of its groups fits.
   boost::unordered_flat_set<std::pair<NodeId, uint32_t>> unfit_pairs_;
 
+  size_t max_changes_ = limits_.max_changes;  // In the current search.
   size_t check_count_ = 0;
   bool is_first_placement_ = false;
   bool has_deferred_move_ = false;

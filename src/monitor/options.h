@@ -104,6 +104,8 @@ struct MonitorOptions {
   Duration flag_clear_delay = 10s;  // `slow` and `full` are cleared after this time without the condition.
   size_t handoffs_per_node = 4;     // Primaries that one node takes over in one background epoch.
   size_t retargets_per_epoch = 500;
+  // Moves and swaps that only even out. Each changes its row about 3 times, which costs every node and client.
+  size_t optional_retargets_per_epoch = 100;
   // Groups that move to or from one host at once, or up to 8 times as many small ones. Rebuilds are not limited.
   double moves_per_host = 8;
   size_t placement_checks_per_epoch = 200'000;  // See PlacementLimits::max_checks.

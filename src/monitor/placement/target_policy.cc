@@ -179,6 +179,7 @@ PlacementStep RebalanceTargets(EpochBuilder& builder, const ReportTable& reports
   }
   const PlacementLimits limits{
       .max_changes = options.retargets_per_epoch,
+      .max_optional_changes = options.optional_retargets_per_epoch,
       .moves_per_host = options.moves_per_host,
       .max_checks = options.placement_checks_per_epoch,
       .expects_splits = expects_splits,
