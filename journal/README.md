@@ -53,6 +53,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Balancing bytes, and hosts as failure domains](balancing-bytes.md)
 - [Splits outside the node: the map of leaves, clients and consumers](split-routing.md)
 - [When groups split by themselves](split-policy.md)
+- [Splits under faults on real processes](split-campaigns.md)
 - [Copysets: fewer peers for each node](copysets.md)
 - [Choosing primaries](primary-policy.md)
 - [Repeated rules in the control plane](control-plane-structure.md)

@@ -10,6 +10,7 @@ The seed of a round fixes its cluster, load and faults, but not the timing of th
 
 import argparse
 import dataclasses
+import json
 import random
 import shutil
 import sys
@@ -30,7 +31,7 @@ P = TypeVar("P", bound="Planner")
 
 @dataclasses.dataclass(frozen=True)
 class Step:
-    """A fault, or the command "wait-clean", "drain" or "add", that runs `delay_s` after the previous step."""
+    """A fault, "lose-index", or the command "wait-clean", "drain", "add" or "split". It runs after `delay_s`."""
 
     delay_s: float
     action: str
@@ -217,6 +218,15 @@ def list_target_processes(cluster: Cluster, target: str, rack_count: int) -> set
     return {name for name in names if kind == "all" or names[name][0] in kinds and index in ("leader", names[name][2])}
 
 
+def request_split(cluster: Cluster, target: str) -> None:
+    """Splits "all" groups, or that of the key `target`. The request may fail, since the monitors may be down."""
+    options = ("--json", "--timeout-s=2")
+    location = cluster.run("locate", target, *options, check=False)
+    if location.returncode == 0:
+        groups = "--all" if target == "all" else json.loads(location.stdout)["group"]
+        cluster.run("split", groups, "--force", *options, check=False)
+
+
 def run_episode(cluster: Cluster, steps: list[Step], rack_count: int) -> None:
     ended: set[str] = set()
     for step in steps + [Step(0, "")]:
@@ -229,6 +239,10 @@ def run_episode(cluster: Cluster, steps: list[Step], rack_count: int) -> None:
             cluster.wait_until_clean()
         elif step.action in ("drain", "add"):
             cluster.run(step.action, step.target)
+        elif step.action == "split":
+            request_split(cluster, step.target)
+        elif step.action == "lose-index":
+            shutil.rmtree(cluster.directory / step.target.replace(":", "-") / "data/index", ignore_errors=True)
         elif step.action:
             cluster.apply_fault(step.action, step.target, **step.options)
         if step.action in FATAL_ACTIONS:

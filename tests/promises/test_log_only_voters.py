@@ -115,7 +115,7 @@ def scenario(start_cluster, generator, request):
             recorder.read_all_keys()
             cluster.wait_until_clean()
             assert all(map(cluster.is_running, cluster.list_process_names())), "a process has crashed"
-            for node in cluster.run_json("explain", 0)["voters"][:2]:
+            for node in cluster.run_json("explain", cluster.run_json("locate", "key")["group"])["voters"][:2]:
                 cluster.wait_until_clean()
                 apply_faults(cluster, "kill", node)
                 assert recorder.list_objects(recorder.client, "", recorder.unique_keys, 1000)

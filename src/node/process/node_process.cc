@@ -152,6 +152,10 @@ class NodeProcess final : private Actor {
                                       .sync_delay = GetSyncDelay(),
                                       .fault_switches = fault_switches_};
     store_options.scrub_period = std::chrono::hours(options_.scrub_period_hours);
+    if (config_.injection) {
+      store_options.separation_records =
+          ReadEnvironmentNumber<uint64_t>("KASKADE_SEPARATION_RECORDS").value_or(store_options.separation_records);
+    }
     store_options.on_failure = RestartAfterIndexDamage;
     store_options.check_salvage = options_.check_salvage;
     store_options.post_blocking = [this](std::function<void()> task) { loop_->PostBlocking(std::move(task)); };

@@ -1,0 +1,49 @@
+# Splits under faults on real processes
+
+Splits had passed the simulators, which run neither the disk store's fork nor its separation. Someone who had not written them tested both on real processes.
+
+## A separation that faults can meet
+
+With a test's few thousand records, a separation ends in one step. Worse, a fork divides the changes since the last checkpoint in memory, and a stop writes no checkpoint,
+so the first version of these tests separated nothing. `KASKADE_SEPARATION_RECORDS` now limits a step to 1 to 20 records, and `age-store` forces a checkpoint before the split.
+
+A limit of 0 is useless for fault tests. A child's count of missing payloads includes those of its sources, so all children of a copy with one missing payload stay degraded until the separation has ended.
+16 of 16 runs never became clean with 0, and 16 of 16 did with the default. In production this delays only the state "clean": the payloads were repaired.
+
+## What ran
+
+The machine had 32 cores and a load average of 100 to 450, so a cluster and its load got about one core.
+
+| Test | Runs | Result |
+|---|---|---|
+| `tests/split_campaign.py`: 1 to 3 forced splits in each of 8 episodes of the listing campaign, with loss of the monitors after a split, lost indexes and sorts | 72 rounds of 63 seeds | 57 passed, with 3,999 splits and 2.1 million checked requests. 15 timed out (below) |
+| The automatic policy, while 2 nodes join and racks fail in turn | 8 seeds | Passed |
+| 104 existing fault tests with `-p plugins.splits`: transfers, packs, sorts, S3 races, uploads with expiry and bucket deletion, quarantine, salvage | 1 each | 94 passed, 2 skipped. 7 assume a fixed group. 1 had the limit 0 |
+| `tests/promises/test_splits.py`: collection and sorts of an ancestor's segments, children that move apart, the return of space, full stores, salvage of the last copy, a rollback to before two splits, damaged and log-only copies, transfers, an upgraded store and an old client | 42 cases | Passed |
+
+No run showed a lost write, a wrong answer or a crash. Three of the failed rounds ended before their history was checked; their seeds were checked in a repetition.
+
+## The rounds that timed out
+
+Ten seeds failed. Four (102, 104, 501, 504) failed at a load average of 300, and passed at 190. In the three first runs that were inspected, the median latency was about 1 s or more, or etcd did not answer.
+
+The other six (105, 301, 303, 305, 604, 1102) all use S3 and one index server. After an outage, the open-loop load has a backlog of hundreds of listings. While the index server is behind, they go to the nodes. The gateway refuses them
+("too many listings", "requests for available groups need its memory"), the load repeats them, and some reach its timeout of 60 s. In the repeated runs, 87 to 100% of the failed requests were listings.
+
+| These seeds | Failed |
+|---|---|
+| With splits, beside up to nine other campaigns | 13 of 13 |
+| The same faults without splits, with 3 to 80 groups | 1 of 12, in the same way; another had listings of 33 s |
+| With splits, beside two other campaigns | 0 of 3, with listings of up to 12, 46 and 55 s |
+| Four splits of all groups and one outage of 4 s: p99 of listings | 7.7 s; 6.0 s with the 3 groups unsplit, and 7.0 s with 48 groups from the start |
+
+So the overload needs no split, and the same seeds can pass with splits. Only two of the controls ran side by side with their split run, and those passed where it failed with 4 and 55 listings.
+Whether a forced split during an outage prolongs the overload is therefore open. It needs a quiet machine. The policy splits only clean groups.
+
+## Wrong guesses
+
+- A segment from before a split seemed never to be collected. It was a third live, so garbage collection chose it late, and the test stopped the node before the checkpoint.
+- A salvage after a split seemed to lose blobs. The test had sorted the segments, after which only the index has the records of blobs.
+- A full node that loses power stays degraded until objects are deleted. The test had expected a clean cluster before that.
+
+Not tried: real disks and their power losses, groups of more than about 100,000 records, a restore of etcd within the campaign, and versioned buckets beside faults.
