@@ -4,7 +4,7 @@ The target for each is a write stall p99 of 50 ms and twice the control, with no
 
 | Fault | Floor, and how it is counted | Release 0.2.0 | Now |
 |---|---|---|---|
-| A node hears no peer | 30 ms: an ordinary write's 20, a probe, an offer and an append | 166 to 176 | 50 to 53 on 60 nodes, from 173 |
+| A node hears no peer | 30 ms: an ordinary write's 20, a probe, an offer and an append | 166 to 176 | 59 and 61 on 60 nodes, from 173 |
 | A rack stops gracefully | 25 to 35 ms: a write in flight, and its confirmation in the new term | 97 to 162 | 59 to 69 on 1,000 nodes; 27 to 28 on 12 |
 | It returns | The control | 42 to 193, single groups 810 | 36 to 50 on 1,000 nodes, single groups 58 |
 | A rack returns after its eviction | 33 ms: a write, and the sync of the swap's epoch | 281, on 1,500 nodes | 145 and 274 on 1,000 nodes; 37 on 60 |
@@ -12,12 +12,15 @@ The target for each is a write stall p99 of 50 ms and twice the control, with no
 | A node crashes twice while a rack restarts | The rest of a boot, for groups that have both | 1,700 once | Not reproduced |
 | A silent node in a group with 2 voters | 170 ms; see below | 382 to 404 | 274 to 277, from 429 |
 
-The runs on 1,000 nodes had a quiet machine. The others shared one, at a high priority.
+The runs on 1,000 nodes had a quiet machine, and are one of each workload before and one with the [tolerance](noisy-hosts.md) that was removed later. The others shared one, at a high priority.
+
+`stall-peak` (96 nodes, 1,350 requests a second for each) ran once on the shared machine, and is void by its generator's lag of 13 ms. The controls gave 52 and 106 ms, `ignore-peers` 157, the stops and returns 72 to 83, the double crash 96, and the
+return after an eviction 114.
 
 ## A node that hears no peer
 
 It answers pings and reads, so only an overdue write shows it. The client asked for a takeover at its second hedge, after 8 times the 75th percentile of writes, and now asks at the first, after twice that percentile. The third voter's probe decides, so a
-slow disk costs only the probe. Two runs also had one or two groups at 57 to 61 ms, half a second or more after the fault; presumably the monitor had just handed them back to that node.
+slow disk costs only the probe. The groups waited 50 to 53 ms at most when the fault began. The slowest one or two came half a second or more later; presumably the monitor had just handed them back to that node.
 
 Asking at 1.5 times the percentile would save 8 ms. I dropped it, since such hints would not be bounded by the credit for hedges.
 

@@ -54,6 +54,7 @@ def test_only_failures_count_as_flapping(start_cluster, action, is_flapping):
     assert (b"flapping 1" in cluster.run("status").stdout) == is_flapping
 
 
+@pytest.mark.long  # A node that loses all its primaries at once loses the next after a probation of 60 s.
 def test_status_names_a_node_that_is_frozen_most_of_the_time(start_cluster):
     cluster = start_cluster(nodes=6)
     pid = cluster.get_pid("node-1")
