@@ -149,6 +149,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [The change feed: polls that name a token](change-feed.md)
 - [An independent check of listings, usage and changes](listing-check.md)
 - [Delayed cursors, and lifecycle rules on them](delayed-cursors.md)
+- [Fair queueing by access key](s3-fair-queue.md)
 - [Garbage records in place of a sweep](s3-garbage-records.md)
 - [The gateway's memory budget](s3-memory.md)
 - [Multipart uploads on compare-and-swap](s3-multipart.md)

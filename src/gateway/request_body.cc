@@ -2,6 +2,7 @@
 
 #include "base/base64.h"
 #include "gateway/runtime/memory_budget.h"
+#include "gateway/runtime/request_scope.h"
 #include "gateway/s3_error.h"
 #include "gateway/text.h"
 #include "gateway/xml.h"
@@ -109,6 +110,8 @@ Task<std::string_view> RequestBody::ReadInto(std::span<char> output) {
     }
     data = decoder_ ? decoder_->Decode(undecoded_) : std::exchange(undecoded_, std::string_view());
   }
+  if (received_size_ == 0) co_await FairTurn(FlowKind::kRequest, FairQueue::kRequestCost);
+  if (!data.empty()) co_await WaitForPayloadTurn(data.size());
   received_size_ += data.size();
   if (size_ && received_size_ > *size_) throw S3Error(kIncompleteBody, "The body exceeds its stated {} bytes.", *size_);
   if (sha256_) sha256_->Update(data);

@@ -69,6 +69,7 @@ S3Service::S3Service(Client& client, Executor& executor, S3Credentials credentia
       configurations_(storage_, buckets_, shared.configuration_change_count),
       uploads_(storage_, buckets_, min_part_size),
       readiness_(storage_),
+      fair_queue_(executor),
       authenticator_(std::move(credentials)),
       request_id_prefix_(executor.GenerateRandomHex(4)) {}
 
@@ -130,13 +131,19 @@ Task<HttpResponse> S3Service::RunRequest(RequestRecord& record, ByteSource& http
   ValidateRequest(*operation, request);
   record.operation = operation->name;
 
+  RequestScope* scope = co_await CurrentScope();
+  if (scope != nullptr) {
+    scope->SetTenant(fair_queue_.RecordRequest(record.access_key, record.start.now));
+    scope->GetMemory().SetQueue({&storage_.GetExecutor(), operation->name});
+  }
+  // A put must reach the PutSequencer without a wait, so a request with a body takes its turn when it reads that.
+  if (operation->body == Body::kNone) co_await FairTurn(FlowKind::kRequest, FairQueue::kRequestCost);
+
   co_await WaitForFinishedUpgrade(storage_);
 
   const std::optional<ObjectName> public_object = AuthorizeRequest(credential.get(), *operation, request);
   if (public_object) co_await AuthorizePublicRead(configurations_, *public_object);
 
-  RequestScope* scope = co_await CurrentScope();
-  if (scope != nullptr) scope->GetMemory().SetQueue({&storage_.GetExecutor(), operation->name});
   RequestBody body(request, std::move(authentication), form ? *form : http_body);
   if (operation->IsWrite() && operation->body == Body::kNone) co_await body.VerifyEmpty();
   Context context{request,

@@ -53,6 +53,7 @@ class S3Service final : public HttpHandler {
   ConfigurationCache configurations_;
   MultipartStore uploads_;
   ReadinessProbe readiness_;
+  FairQueue fair_queue_;
   Authenticator authenticator_;
   const std::string request_id_prefix_;
   uint64_t request_count_ = 0;

@@ -10,6 +10,7 @@ import json
 import re
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Iterator
@@ -33,6 +34,11 @@ def run_load(endpoint: Endpoint, method: str, objects: tuple[int, int], *options
         f"--seconds={DURATION_S if method == 'GET' else 0}", *options))
 
 
+def format_common_start() -> str:
+    """Returns the option with which several generators start together, after they have allocated their buffers."""
+    return f"--start-unix-s={int(time.time()) + 2}"
+
+
 def count_sent_bytes(cluster: Cluster) -> int:
     """Returns the bytes that the nodes have sent on their open connections."""
     selection = f"src {cluster.get_host()} and sport >= :20000 and sport < :20100"
@@ -47,11 +53,13 @@ def format_latency(result: Any) -> str:
 def measure_viral_object(cluster: Cluster, endpoint: Endpoint) -> None:
     """The viral clip gets none and then a third of the reads, and at last as many as 128 connections can make."""
     for name, rate in [("none", None), ("a third", 300), ("closed loop", 0)]:
-        sent_size = count_sent_bytes(cluster)
+        sent_size, start = count_sent_bytes(cluster), format_common_start()
+        options = ("--uniform", "--connections=16", start)
         with ThreadPoolExecutor() as pool:
-            small = pool.submit(run_load, endpoint, "GET", SMALL, "--uniform", "--connections=16", "--rate=540")
-            large = pool.submit(run_load, endpoint, "GET", LARGE, "--uniform", "--connections=16", "--rate=60")
-            viral = run_load(endpoint, "GET", VIRAL, "--connections=128", f"--rate={rate}") if rate is not None else {}
+            small = pool.submit(run_load, endpoint, "GET", SMALL, *options, "--rate=540")
+            large = pool.submit(run_load, endpoint, "GET", LARGE, *options, "--rate=60")
+            viral_options = ("--connections=128", f"--rate={rate}", start)
+            viral = run_load(endpoint, "GET", VIRAL, *viral_options) if rate is not None else {}
         other_size = small.result()["requests"] * SMALL[0] + large.result()["requests"] * LARGE[0]
         copy_count = (count_sent_bytes(cluster) - sent_size - other_size) / VIRAL[0]
         print(f"  {name}: 4 KiB {format_latency(small.result())}; 2 MiB {format_latency(large.result())}; "
@@ -60,11 +68,12 @@ def measure_viral_object(cluster: Cluster, endpoint: Endpoint) -> None:
 
 def measure_tenants(endpoint: Endpoint, other: Endpoint) -> None:
     for objects, connection_count in [(SMALL, 0), (SMALL, 1500), (LARGE, 200)]:
+        start = format_common_start()
         with ThreadPoolExecutor() as pool:
-            probe = pool.submit(run_load, other, "GET", SMALL, "--uniform", "--connections=4", "--rate=200")
+            probe = pool.submit(run_load, other, "GET", SMALL, "--uniform", "--connections=4", "--rate=200", start)
             load = {"requests": 0, "seconds": 1}
             if connection_count:
-                load = run_load(endpoint, "GET", objects, "--uniform", f"--connections={connection_count}")
+                load = run_load(endpoint, "GET", objects, "--uniform", f"--connections={connection_count}", start)
         print(f"  beside {connection_count} connections with {load['requests'] / load['seconds']:.0f} gets of "
               f"{objects[0]} bytes a second: {format_latency(probe.result())}")
 

@@ -248,8 +248,6 @@ PayloadCache::Reader::~Reader() {
 
 Task<std::string_view> PayloadCache::Reader::Read() {
   if (unread_range_.length == 0) co_return std::string_view();
-  // Nothing else makes a fast connection yield to the others of its thread.
-  if (next_index_ != 0) co_await SwitchExecutor(executor_);
   std::unique_lock lock(cache_.mutex_);
   if (next_index_ != 0) cache_.UnpinBlock(*std::exchange(blocks_[next_index_ - 1], nullptr));
   const Block& block = *blocks_[next_index_++];

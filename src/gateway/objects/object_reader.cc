@@ -246,6 +246,7 @@ Task<std::string_view> ObjectReader::Read() {
     range->offset += data.size();
     range->length -= data.size();
   }
+  co_await WaitForPayloadTurn(data.size(), cached_download_ ? FlowKind::kCachedPayload : FlowKind::kPayload);
   co_return data;
 }
 

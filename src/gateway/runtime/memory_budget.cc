@@ -23,7 +23,7 @@ MemoryBudget::Usage MemoryBudget::GetUsage() const {
   Usage usage{size_};
   for (const Pool& pool : pools_) {
     usage.reserved_size += pool.reserved_size;
-    usage.waiter_count += pool.waiters.size();
+    usage.waiter_count += pool.waiter_count;
   }
   return usage;
 }
@@ -32,18 +32,24 @@ size_t MemoryBudget::GetShare(MemoryClass memory_class) const {
   return size_ / 32 * kShares.at(static_cast<size_t>(memory_class));
 }
 
-bool MemoryBudget::TryTake(MemoryClass memory_class, size_t size) {
+bool MemoryBudget::TryTake(MemoryClass memory_class, TenantShare& tenant, size_t size) {
   Pool& pool = GetPool(memory_class);
   if (pool.reserved_size != 0 && pool.reserved_size + size > GetShare(memory_class)) return false;
   pool.reserved_size += size;
+  tenant.reserved_size += size;
   return true;
 }
 
 void MemoryBudget::GrantWaiters(MemoryClass memory_class) {
-  std::list<Waiter*>& waiters = GetPool(memory_class).waiters;
-  while (!waiters.empty() && TryTake(memory_class, waiters.front()->size)) {
-    Waiter& waiter = *waiters.front();
-    waiters.pop_front();
+  Pool& pool = GetPool(memory_class);
+  while (true) {
+    std::erase_if(pool.waiting_tenants, [](const TenantShare* tenant) { return tenant->waiters.empty(); });
+    if (pool.waiting_tenants.empty()) return;
+    TenantShare& tenant = **std::ranges::min_element(pool.waiting_tenants, {}, &TenantShare::reserved_size);
+    Waiter& waiter = *tenant.waiters.front();
+    if (!TryTake(memory_class, tenant, waiter.size)) return;
+    tenant.waiters.pop_front();
+    --pool.waiter_count;
     waiter.executor->Post(std::exchange(waiter.coroutine, nullptr));
   }
 }
@@ -51,16 +57,19 @@ void MemoryBudget::GrantWaiters(MemoryClass memory_class) {
 // Awaiting it queues the coroutine, and yields whether it got the memory before its scope was cancelled.
 class MemoryReservation::Wait final : public std::suspend_always, private Cancellable {
  public:
-  Wait(MemoryBudget& budget, MemoryClass memory_class, size_t size, Executor& executor)
-      : budget_(budget), class_(memory_class), waiter_{size, &executor} {}
+  Wait(MemoryBudget& budget, MemoryClass memory_class, uint64_t tenant_id, size_t size, Executor& executor)
+      : budget_(budget), class_(memory_class), tenant_id_(tenant_id), waiter_{size, &executor} {}
 
   template <typename Promise>
   void await_suspend(std::coroutine_handle<Promise> coroutine) {
     {
       const std::lock_guard lock(budget_.mutex_);
       waiter_.coroutine = coroutine;
-      std::list<MemoryBudget::Waiter*>& waiters = budget_.GetPool(class_).waiters;
-      position_ = waiters.insert(waiters.end(), &waiter_);
+      MemoryBudget::Pool& pool = budget_.GetPool(class_);
+      MemoryBudget::TenantShare& tenant = pool.tenants[tenant_id_];
+      if (tenant.waiters.empty()) pool.waiting_tenants.push_back(&tenant);
+      position_ = tenant.waiters.insert(tenant.waiters.end(), &waiter_);
+      ++pool.waiter_count;
       budget_.GrantWaiters(class_);
     }
     RequestScope* scope = coroutine.promise().scope;
@@ -77,13 +86,16 @@ class MemoryReservation::Wait final : public std::suspend_always, private Cancel
     const std::lock_guard lock(budget_.mutex_);
     if (!waiter_.coroutine) return;
     cause_ = cause;
-    budget_.GetPool(class_).waiters.erase(position_);
+    MemoryBudget::Pool& pool = budget_.GetPool(class_);
+    pool.tenants[tenant_id_].waiters.erase(position_);
+    --pool.waiter_count;
     budget_.GrantWaiters(class_);
     waiter_.executor->Post(waiter_.coroutine);
   }
 
   MemoryBudget& budget_;
   const MemoryClass class_;
+  const uint64_t tenant_id_;
   MemoryBudget::Waiter waiter_;
   std::list<MemoryBudget::Waiter*>::iterator position_;
   Status cause_;
@@ -93,14 +105,15 @@ bool MemoryReservation::TryReserve(MemoryClass memory_class, size_t size, TimePo
   if (budget_ == nullptr || size <= size_) return true;
   Release();
   const std::lock_guard lock(budget_->mutex_);
-  if (!budget_->GetPool(memory_class).waiters.empty() || !budget_->TryTake(memory_class, size)) return false;
+  MemoryBudget::Pool& pool = budget_->GetPool(memory_class);
+  if (pool.waiter_count != 0 || !budget_->TryTake(memory_class, pool.tenants[tenant_id_], size)) return false;
   std::tie(class_, size_, start_time_) = std::tuple(memory_class, size, now);
   return true;
 }
 
 Task<> MemoryReservation::Reserve(MemoryClass memory_class, size_t size, Executor& executor) {
   if (TryReserve(memory_class, size, executor.ReadClock().now)) co_return;
-  Wait wait(*budget_, memory_class, size, executor);
+  Wait wait(*budget_, memory_class, tenant_id_, size, executor);
   const Status status = co_await wait;
   if (!status.ok()) {
     throw S3Error(kSlowDown, "The gateway's memory budget had no room for {} bytes: {}", size, status.message());
@@ -113,6 +126,7 @@ void MemoryReservation::Release() {
   if (size_ == 0) return;
   const std::lock_guard lock(budget_->mutex_);
   MemoryBudget::Pool& pool = budget_->GetPool(class_);
+  pool.tenants[tenant_id_].reserved_size -= size_;
   pool.reserved_size -= std::exchange(size_, 0);
   if (has_succeeded_) {
     TimePoint& latest_start = pool.queues[queue_].success_start;
@@ -134,14 +148,14 @@ bool MemoryReservation::IsScarceAndOvertaken(TimePoint time, TimePoint idle_time
   if (pool.reserved_size <= budget_->GetShare(class_) / 2) return false;
   const MemoryBudget::QueueTimes& own_times = pool.queues[queue_];
   if (own_times.success_start > time) return true;
-  return !pool.waiters.empty() && own_times.progress <= idle_time &&
+  return pool.waiter_count != 0 && own_times.progress <= idle_time &&
          std::ranges::any_of(pool.queues, [time](const auto& item) { return item.second.success_start > time; });
 }
 
 bool MemoryReservation::HasWaiters(MemoryClass memory_class) const {
   if (budget_ == nullptr) return false;
   const std::lock_guard lock(budget_->mutex_);
-  return !budget_->GetPool(memory_class).waiters.empty();
+  return budget_->GetPool(memory_class).waiter_count != 0;
 }
 
 Task<> ReserveMemory(Executor& executor, MemoryClass memory_class, size_t size) {

@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 #include <string_view>
+#include <vector>
 
 #include "base/clock.h"
 #include "gateway/runtime/task.h"
@@ -27,7 +28,8 @@ inline MemoryClass ClassifyReservation(size_t size) {
 // two queues: uploads and downloads have separate windows.
 using RequestQueue = std::pair<const Executor*, std::string_view>;
 
-// Thread-safe. A class that uses nothing admits one reservation of any size.
+// Thread-safe. A class that uses nothing admits one reservation of any size. Freed memory goes to the waiting tenant
+// that holds the least of its class, and to that tenant's requests in order.
 class MemoryBudget {
  public:
   struct Usage {
@@ -55,16 +57,23 @@ class MemoryBudget {
     TimePoint progress;       // The latest time at which a request moved a chunk.
   };
 
-  struct Pool {
+  struct TenantShare {
     size_t reserved_size = 0;
     std::list<Waiter*> waiters;
+  };
+
+  struct Pool {
+    size_t reserved_size = 0;
+    size_t waiter_count = 0;
+    std::map<uint64_t, TenantShare> tenants;  // One for each access key that was used.
+    std::vector<TenantShare*> waiting_tenants;
     std::map<RequestQueue, QueueTimes> queues;
   };
 
   // These require that `mutex_` is locked.
   Pool& GetPool(MemoryClass memory_class) { return pools_.at(static_cast<size_t>(memory_class)); }
   size_t GetShare(MemoryClass memory_class) const;
-  bool TryTake(MemoryClass memory_class, size_t size);
+  bool TryTake(MemoryClass memory_class, TenantShare& tenant, size_t size);
   void GrantWaiters(MemoryClass memory_class);
 
   mutable std::mutex mutex_;
@@ -88,6 +97,8 @@ class MemoryReservation {
   void Release();
   size_t GetSize() const { return size_; }
 
+  // Requires: nothing is reserved.
+  void SetTenantId(uint64_t id) { tenant_id_ = id; }
   void SetQueue(RequestQueue queue) { queue_ = queue; }
   void RecordProgress(TimePoint now);
   // Call when the request has succeeded.
@@ -105,6 +116,7 @@ class MemoryReservation {
   size_t size_ = 0;
   TimePoint start_time_;
   RequestQueue queue_;
+  uint64_t tenant_id_ = 0;
   bool has_succeeded_ = false;
 };
 

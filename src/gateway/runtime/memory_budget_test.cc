@@ -18,7 +18,7 @@ constexpr size_t kBulkShare = 8 * kMib;
 class MemoryBudgetTest : public testing::Test {
  protected:
   // Starts a request that reserves `size`. Its entry of `outcomes_` stays empty while it waits.
-  RequestScope& StartRequest(size_t size) {
+  RequestScope& StartRequest(size_t size, uint64_t tenant_id = 0) {
     const auto reserve = [](Executor& executor, size_t size, std::string& outcome) -> Task<> {
       try {
         co_await ReserveMemory(executor, size);
@@ -28,6 +28,7 @@ class MemoryBudgetTest : public testing::Test {
       }
     };
     RequestScope& scope = *scopes_.emplace_back(std::make_shared<RequestScope>(&budget_));
+    scope.GetMemory().SetTenantId(tenant_id);
     Task<> task = reserve(executor_, size, outcomes_.emplace_back());
     task.SetScope(&scope);
     StartDetached(std::move(task));
@@ -44,6 +45,15 @@ class MemoryBudgetTest : public testing::Test {
   std::vector<std::shared_ptr<RequestScope>> scopes_;
   std::deque<std::string> outcomes_;
 };
+
+TEST_F(MemoryBudgetTest, FreedMemoryGoesToTheTenantThatHoldsTheLeast) {
+  RequestScope& first = StartRequest(4 * kMib);
+  for (const uint64_t tenant_id : {0, 0, 1}) StartRequest(4 * kMib, tenant_id);
+  first.GetMemory().Release();
+  EXPECT_THAT(GetOutcomes(), ElementsAre("granted", "granted", "", "granted"));
+  scopes_[1]->GetMemory().Release();
+  EXPECT_EQ(GetOutcomes()[2], "granted");
+}
 
 TEST_F(MemoryBudgetTest, GrantsBulkRequestsInOrderAndSmallOnesAtOnce) {
   RequestScope& first = StartRequest(6 * kMib);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/cancellation.h"
+#include "gateway/runtime/fair_queue.h"
 #include "gateway/runtime/memory_budget.h"
 #include "gateway/runtime/task.h"
 #include "gateway/s3_error.h"
@@ -19,6 +20,13 @@ class RequestScope final : public CancellationScope {
   explicit RequestScope(MemoryBudget* budget = nullptr) : memory_(budget) {}
 
   MemoryReservation& GetMemory() { return memory_; }
+
+  // Call once the request is authenticated.
+  void SetTenant(FairQueue::Tenant& tenant) {
+    tenant_ = &tenant;
+    memory_.SetTenantId(tenant.GetId());
+  }
+  FairQueue::Tenant* GetTenant() const { return tenant_; }
 
   void CancelForDisconnect() {
     is_disconnected_ = !IsCancelled() || is_disconnected_;
@@ -37,6 +45,7 @@ class RequestScope final : public CancellationScope {
 
  private:
   MemoryReservation memory_;
+  FairQueue::Tenant* tenant_ = nullptr;
   std::atomic<bool> was_being_served_ = false;
   bool is_disconnected_ = false;
   bool has_progress_ = false;

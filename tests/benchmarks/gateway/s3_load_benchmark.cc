@@ -36,20 +36,19 @@ struct Options {
   size_t object_size = 4096;
   double seconds = 5;
   double rate = 0;  // Of all connections; 0 for a closed loop.
+  int64_t start_unix_s = 0;
   bool is_uniform = false;
 };
 
 class Connection {
  public:
-  explicit Connection(const Options& options)
-      : options_(options), socket_(::socket(AF_INET, SOCK_STREAM, 0)), content_(options.object_size, '\0') {
+  Connection(const Options& options, std::string content)
+      : options_(options), socket_(::socket(AF_INET, SOCK_STREAM, 0)), content_(std::move(content)) {
     sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(options.port)};
     KASKADE_CHECK(inet_pton(AF_INET, options.host.c_str(), &address.sin_addr) == 1);
     KASKADE_CHECK(::connect(socket_.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) == 0);
     const int enabled = 1;
     KASKADE_CHECK(::setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) == 0);
-    std::mt19937_64 random(1);
-    for (char& byte : content_) byte = static_cast<char>(random());
     timestamp_ = FormatCompactDate(ReadSystemClock().unix_us);
     scope_ = timestamp_.substr(0, 8) + "/us-east-1/s3/aws4_request";
     chain_ = SignatureChain(DeriveSigningKey(options.secret_key, scope_), timestamp_, scope_);
@@ -112,9 +111,12 @@ class Connection {
 // PUT writes new objects in order: at least `object_count`, and on until the time ends. GET draws from the first
 // `object_count`, with a probability that is inversely proportional to the index unless `is_uniform`.
 void RunLoad(const Options& options) {
+  std::string content(options.object_size, '\0');
+  std::ranges::generate(content, [random = std::mt19937_64(1)]() mutable { return static_cast<char>(random()); });
   std::vector<Connection> connections;
   connections.reserve(options.connection_count);
-  while (connections.size() < options.connection_count) connections.emplace_back(options);
+  while (connections.size() < options.connection_count) connections.emplace_back(options, content);
+  std::this_thread::sleep_until(std::chrono::system_clock::time_point(std::chrono::seconds(options.start_unix_s)));
   const TimePoint start = std::chrono::steady_clock::now();
   const auto get_seconds = [start] { return ToSeconds(std::chrono::steady_clock::now() - start); };
   std::atomic<uint64_t> request_count = 0;
@@ -172,6 +174,7 @@ int main(int argc, char** argv) {
   parser.add_option("--seconds", options.seconds);
   parser.add_option("--rate", options.rate, "Requests a second, at random times; the default is a closed loop");
   parser.add_flag("--uniform", options.is_uniform, "GET all objects equally often");
+  parser.add_option("--start-unix-s", options.start_unix_s, "Start at this time, together with other generators");
   CLI11_PARSE(parser, argc, argv);
   kaskade::gateway::RunLoad(options);
 }
