@@ -27,10 +27,10 @@ Gets of 4 KiB, alternating runs on a machine with a load average of 80 to 200. T
 
 | The other key's median, and the heavy key's rate | Before | After |
 |---|---|---|
-| 1 thread, 400 connections (idle: 0.5 to 0.9 ms) | 35.5, 37.3 ms; 10,100, 9,600 a second | 8.4, 8.3 ms; 9,400, 9,500 a second |
+| 1 thread, 400 connections (idle: 0.5 to 0.9 ms) | 35.5, 37.3, 33.2 ms; 10,100, 9,600, 11,200 a second | 8.4, 8.3, 8.5 ms; 9,400, 9,500, 9,300 a second |
 | 4 threads, 1,500 connections (idle: 0.8 ms) | 28.5, 29.8, 28.0 ms; 36,000, 30,600, 36,600 a second | 7.5, 9.3, 8.4 ms; 32,800, 25,900, 30,700 a second |
 
-The delay no longer grows with the connections, but it is still ten times the idle latency, and the heavy key loses up to 16%. Fewer resumptions for each get would lower it in proportion.
+The delay no longer grows with the connections, but it is still ten times the idle latency, and the heavy key loses up to 17%. Fewer resumptions for each get would lower it in proportion.
 If the nodes are the limit, the thread's batches are short anyway, and all keys wait in the same queues there.
 
 **Wrong measurement:** my first runs showed no delay beside large objects. The generator filled a buffer for each connection, and started when the probe had nearly ended. Both now start at a given time.

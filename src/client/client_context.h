@@ -58,6 +58,8 @@ class ClientContext {
   uint64_t GetStartedCount() const { return hot_groups.GetReadCount() + last_request_sequence_; }
   size_t GetRunningCount() const { return GetOperationCount() - admission_.GetQueuedCount(); }
 
+  bool RefuseNewRequest() { return admission_.RefuseNewRequest(); }
+  void RecordBusyTime(Duration time) { admission_.RecordBusyTime(time); }
   void RecordReadSize(size_t size) { admission_.RecordReadSize(size); }
   TransferScheduler& GetTransferScheduler(RequestKind kind) { return admission_.GetTransferScheduler(kind); }
   // Returns `length`, or a shorter one for which IsPayloadOmitted holds if a blob exceeds it.

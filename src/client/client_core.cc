@@ -54,6 +54,7 @@ class ClientCoreImpl final : public ClientCore {
   TimePoint Poll() override { return context_->Poll(); }
   uint64_t GetStartedCount() const override { return context_->GetStartedCount(); }
   size_t GetRunningCount() const override { return context_->GetRunningCount(); }
+  void RecordBusyTime(Duration time) override { context_->RecordBusyTime(time); }
   void CancelAll() override { context_->CancelAll(); }
 
   void WaitForMap(Duration timeout, Callback<Status> done) override {
@@ -61,6 +62,7 @@ class ClientCoreImpl final : public ClientCore {
   }
 
   void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) override {
+    if (!AcceptLoad(done)) return;
     const TimePoint deadline = context_->ComputeDeadline();
 
     Result<WriteRequest> request = MakeWriteRequest(EntryKind::kPut, std::move(key), options);
@@ -86,6 +88,7 @@ class ClientCoreImpl final : public ClientCore {
   }
 
   void Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) override {
+    if (!AcceptLoad(done)) return;
     Result<WriteRequest> request =
         MakeWriteRequest(EntryKind::kDelete, std::move(key), {{}, condition, std::move(batch)});
     if (!request.ok()) return context_->DeferCallback(std::move(done), request.status());
@@ -155,11 +158,23 @@ class ClientCoreImpl final : public ClientCore {
   }
 
  private:
-  // Fails the request unless `key` is valid.
+  // Fails the request if the client sheds load.
+  template <typename Done>
+  bool AcceptLoad(Done& done) {
+    if (!context_->RefuseNewRequest()) return true;
+    // The status is made late, so that no more than one exists at a time.
+    context_->Defer([done = std::move(done)] {
+      done(Status(StatusCode::kUnavailable,
+                  "overload: the client's thread lacks the CPU time for its requests, and this one was not sent"));
+    });
+    return false;
+  }
+
+  // Fails the request unless `key` is valid and AcceptLoad holds.
   template <typename Done>
   bool AcceptKey(const std::string& key, Done& done) {
     Status status = ValidateKey(key);
-    if (status.ok()) return true;
+    if (status.ok()) return AcceptLoad(done);
     context_->DeferCallback(std::move(done), std::move(status));
     return false;
   }

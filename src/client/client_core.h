@@ -43,6 +43,9 @@ class ClientCore : public Actor, public FeedSource {
   virtual uint64_t GetStartedCount() const = 0;
   virtual size_t GetRunningCount() const = 0;
 
+  // Reports the wall time of a batch, from the end of the wait for events. Without it the client never sheds load.
+  virtual void RecordBusyTime(Duration time) = 0;
+
   // Completes all pending requests, and all later ones, with kCancelled or kOutcomeUnknown.
   virtual void CancelAll() = 0;
 };

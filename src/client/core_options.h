@@ -38,6 +38,7 @@ struct ClientCoreOptions {
   uint32_t max_group_write_span = 1024;
   Duration max_queueing_delay = 50ms;  // The window shrinks while the mean latency exceeds the normal one by more.
   Duration backlog_age = 100ms;        // Also the interval at which the window is recomputed.
+  Duration min_shedding_time = 1s;     // See LoadShedder.
   // What each request earns of a hedge, or of a repeated message during congestion. Failed nodes cost no credit.
   uint32_t hedge_percent = 10;
   uint32_t hedge_burst = 200;

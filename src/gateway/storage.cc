@@ -1,7 +1,7 @@
 #include "gateway/storage.h"
 
 #include "base/instrumentation.h"
-#include "client/listing_overload.h"
+#include "client/overload.h"
 #include "gateway/runtime/completion.h"
 #include "gateway/s3_error.h"
 
@@ -15,7 +15,7 @@ constexpr uint64_t kMaxMemorySizePerCopy = uint64_t{8} << 20;
 constexpr uint64_t kMaxCopyMemorySize = 4 * kMaxMemorySizePerCopy;
 
 [[noreturn]] void ThrowError(const Status& status) {
-  if (IsListingOverload(status)) throw S3Error(kSlowDown, "{}", status.message());
+  if (IsListingOverload(status) || IsClientOverload(status)) throw S3Error(kSlowDown, "{}", status.message());
   switch (status.code()) {
     case StatusCode::kOutcomeUnknown:
       throw S3Error(kInternalError, "The write may or may not have been applied: {}", status.message());

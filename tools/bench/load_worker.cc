@@ -12,6 +12,9 @@ constexpr double kDeletedReadFraction = 0.01;
 constexpr size_t kMaxBatchFailureCount = 100;
 // A generator that is behind submits this many requests at a time, so that the client handles answers in between.
 constexpr int kMaxArrivalBatch = 256;
+// One that has fallen this far behind stops that, and leaves the excess to the client, as independent callers do.
+constexpr uint64_t kOverloadLagNs = 1'000'000'000;
+constexpr int kOverloadArrivalBatch = 16'384;
 constexpr uint64_t kMaxSleepNs = 100'000'000;  // Limits the delay in noticing an early end.
 
 }  // namespace
@@ -92,7 +95,9 @@ void LoadWorker::SubmitDueArrivals() {
   const uint64_t now_ns = ReadClockNs();
   const uint64_t end_ns = context_.end_ns;
   const auto get_arrival_ns = [&] { return std::min(context_.start_ns + ToNanoseconds(next_arrival_s_), end_ns); };
-  for (int count = 0; count < kMaxArrivalBatch && get_arrival_ns() < std::min(now_ns, end_ns); ++count) {
+  is_overloaded_ = is_overloaded_ || get_arrival_ns() + kOverloadLagNs < std::min(now_ns, end_ns);
+  const int max_count = is_overloaded_ ? kOverloadArrivalBatch : kMaxArrivalBatch;
+  for (int count = 0; count < max_count && get_arrival_ns() < std::min(now_ns, end_ns); ++count) {
     SubmitLoadRequest(get_arrival_ns());
     DrawNextArrival();
   }

@@ -75,6 +75,7 @@ class LoadWorker {
 
   std::optional<std::promise<void>> run_done_;
   bool arrivals_pending_ = false;
+  bool is_overloaded_ = false;
   std::vector<uint32_t> batch_keys_;  // Not yet submitted.
   size_t batch_failure_count_ = 0;
   double rate_share_ = 0;

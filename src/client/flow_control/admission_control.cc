@@ -1,6 +1,7 @@
 #include "client/flow_control/admission_control.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/instrumentation.h"
 
@@ -29,6 +30,14 @@ AdmissionControl::AdmissionControl(const Clock& clock, const ClientCoreOptions& 
       credit_percent_(size_t{100} * options.hedge_burst),
       update_time_(clock.now) {}
 
+bool AdmissionControl::RefuseNewRequest() {
+  if (!shedder_.IsShedding()) return false;
+  UpdateWindow();
+  if (!shedder_.IsShedding() || std::cmp_less(queue_length_, window_.GetLimit())) return false;
+  shedder_.RecordRefusal();
+  return true;
+}
+
 void AdmissionControl::Submit(AdmissionTicket& ticket, const RequestDescription& request) {
   UpdateWindow();
   const auto [first_lane, is_new] = first_lane_indexes_.try_emplace(request.group, lanes_.size());
@@ -49,7 +58,7 @@ void AdmissionControl::Submit(AdmissionTicket& ticket, const RequestDescription&
   MarkQueued(ticket);
   ticket.is_in_lane_ = false;
   queue_.push_back(ticket);
-  ++queue_growth_;
+  ++queue_length_;
   demand_.has_overflowed = true;
 }
 
@@ -341,7 +350,7 @@ void AdmissionControl::Detach(AdmissionTicket& ticket) {
   if (std::exchange(ticket.state_, AdmissionTicket::State::kUnsubmitted) == AdmissionTicket::State::kQueued) {
     --queued_count_;
     queued_size_ -= EstimateMemory(ticket);
-    if (!std::exchange(ticket.is_in_lane_, true)) --queue_growth_;
+    if (!std::exchange(ticket.is_in_lane_, true)) --queue_length_;
     return;
   }
   --lanes_[ticket.lane_index_].running_count;
@@ -353,7 +362,11 @@ void AdmissionControl::UpdateWindow() {
   if (clock_.now < update_time_ + options_.backlog_age) return;
   demand_.running_cost = GetRunningCost();
   if (!queue_.empty()) demand_.backlog_wait = std::max<Duration>(clock_.now - queue_.front().arrival_time_, 1ns);
-  demand_.has_backlog_grown = std::exchange(queue_growth_, 0) > 0;
+  const int64_t queue_growth = queue_length_ - std::exchange(previous_queue_length_, queue_length_);
+  demand_.has_backlog_grown = queue_growth > 0;
+  // During an outage only the lanes grow, and afterwards they shrink at the cost of the common queue.
+  const auto total_growth = static_cast<int64_t>(queued_count_ - std::exchange(previous_queued_count_, queued_count_));
+  shedder_.Update(clock_.now - update_time_, std::min(queue_growth, total_growth), demand_.backlog_wait);
   window_.UpdateLimits(clock_.now - std::exchange(update_time_, clock_.now), std::exchange(demand_, {}));
   if (window_.IsCongested()) credit_percent_ = std::min(credit_percent_, 100 * window_.GetLimit());
 }

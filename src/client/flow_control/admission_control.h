@@ -11,6 +11,7 @@
 #include "base/types.h"
 #include "client/core_options.h"
 #include "client/flow_control/client_memory.h"
+#include "client/flow_control/load_shedder.h"
 #include "client/flow_control/request_window.h"
 #include "client/flow_control/transfer_scheduler.h"
 
@@ -71,6 +72,7 @@ class AdmissionTicket {
 // on a part of the window. Without one it waits here, where it costs the nodes nothing.
 //
 // - An overload queues in one common queue. New requests go first, and the backlog drains in order beside them.
+//   If the client's own thread is the limit for seconds, new requests are refused while that queue exceeds the window.
 // - A request whose lease ends waits in its lane: the reads, or the writes, of one group. A lane that completed nothing
 //   during that lease, or whose group lacks a quorum, is stalled. It then runs only a few probes, outside the window,
 //   until one of them completes. The stalled lanes take turns, but those whose group has just changed go first.
@@ -84,6 +86,10 @@ class AdmissionControl {
   ~AdmissionControl() { memory_.queued_requests->ReplaceCharge(charged_size_, 0); }
 
   TransferScheduler& GetTransferScheduler(RequestKind kind) { return transfer_schedulers_[static_cast<size_t>(kind)]; }
+
+  // Call before a caller's request is created. Returns whether it must fail at once.
+  bool RefuseNewRequest();
+  void RecordBusyTime(Duration time) { shedder_.RecordBusyTime(time); }
 
   // Gives `ticket` a lease or queues it. It must stay alive until Remove.
   void Submit(AdmissionTicket& ticket, const RequestDescription& request);
@@ -188,6 +194,7 @@ class AdmissionControl {
   const ClientCoreOptions& options_;
   ClientMemory& memory_;
   RequestWindow window_;
+  LoadShedder shedder_{options_};
   std::array<TransferScheduler, 2> transfer_schedulers_;
   RateLimiter backlog_pacer_{options_.backlog_age / 5};
   TicketList queue_;  // In the order of arrival.
@@ -206,7 +213,10 @@ class AdmissionControl {
 
   TimePoint update_time_;
   RequestWindow::Demand demand_;
-  int64_t queue_growth_ = 0;  // Of `queue_`, since `update_time_`.
+  int64_t queue_length_ = 0;  // Of `queue_`.
+  // At `update_time_`.
+  int64_t previous_queue_length_ = 0;
+  size_t previous_queued_count_ = 0;
 };
 
 }  // namespace kaskade

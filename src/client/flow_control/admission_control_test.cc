@@ -190,6 +190,7 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
 
     int completed_count = 0;
     int dropped_count = 0;
+    int refused_count = 0;
     Duration max_flight_time{};
     Duration max_wait_after_outage{};  // Since the request's arrival, or since its group returned.
     std::vector<Duration> new_waits;   // Of the requests that arrived and completed.
@@ -211,6 +212,7 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
       }
       DeliverReplies(start);
       EndLeases();
+      for (AdmissionControl& client : clients_) client.RecordBusyTime(busy_time_);
       for (int count = arrivals(random_); count > 0; --count) StartRequest();
       for (AdmissionControl& client : clients_) {
         while (AdmissionTicket* ticket = client.AdmitNext()) Send(static_cast<Request&>(*ticket));
@@ -242,6 +244,7 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
 
   int capacity_ = kCapacity;
   Duration delay_ = 4ms;
+  Duration busy_time_{};       // Of each client's thread in each step.
   Duration clock_skew_ = 1ms;  // Between the wall clocks of two successive clients.
 
  private:
@@ -252,8 +255,10 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
   };
 
   void StartRequest() {
+    AdmissionControl& client = clients_[random_() % clients_.size()];
+    if (client.RefuseNewRequest()) return void(++summary_.refused_count);
     Request& request = requests_.emplace_back();
-    request.client = &clients_[random_() % clients_.size()];
+    request.client = &client;
     request.arrival_time = clock_.now;
     request.client->Submit(request, {.group = static_cast<GroupId>(random_() % kGroupCount)});
     if (!request.IsQueued()) Send(request);
@@ -338,6 +343,31 @@ TEST_P(AdmissionModelTest, BacklogOfAnOutageDrainsAlsoIfSomeGroupsReturnLate) {
   delay_ *= 3;
   EXPECT_LE(Run(35s, 0.25).max_wait_after_outage, 4s);
   EXPECT_EQ(CountQueued(), 0);
+}
+
+TEST_P(AdmissionModelTest, BusyThreadShedsOnlyTheExcessOfASustainedOverload) {
+  Run(2s, 0.4);
+  busy_time_ = 1ms;
+  EXPECT_EQ(Run(2500ms, 2.2).refused_count, 0);
+  Run(6s, 2.2);
+  Summary summary = Run(10s, 2.2);
+  EXPECT_GE(summary.completed_count, 10'000 * kCapacity * 95 / 100);
+  EXPECT_GT(summary.refused_count, 0);
+  EXPECT_LT(summary.GetNewWait(1), 1s);
+  EXPECT_LT(CountQueued(), 200 * kCapacity);
+  Run(500ms, 0.4);
+  EXPECT_EQ(Run(5s, 0.4).refused_count, 0);
+}
+
+TEST_P(AdmissionModelTest, NeitherAnOutageNorAnOverloadedClusterCausesRefusals) {
+  Run(2s, 0.4);
+  EXPECT_EQ(Run(8s, 2).refused_count, 0);
+  Drain(0.1);
+  busy_time_ = 1ms;
+  for (const Duration duration : {200ms, 10'000ms}) {
+    StartOutage(kGroupCount, duration);
+    EXPECT_EQ(Run(duration + 5s, 0.7).refused_count, 0);
+  }
 }
 
 TEST_P(AdmissionModelTest, UnavailableGroupsDelayNoOthers) {

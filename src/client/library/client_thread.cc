@@ -24,7 +24,9 @@ ClientThread::ClientThread(std::unique_ptr<EventLoop> loop, std::unique_ptr<Tran
                                pooled_network_ ? static_cast<Network&>(*pooled_network_) : *transport_, options,
                                GenerateRandomInteger(), ClientMemory::GetForProcess())) {
   pooled_network_ ? pooled_network_->Attach(*core_) : transport_->Attach(*core_);
+  loop_->AddInputHandler([this] { wake_time_ = loop_->GetClock().now; });
   loop_->AddPoller([this] {
+    core_->RecordBusyTime(std::chrono::steady_clock::now() - wake_time_);
     WaitForNextBatch();
     return kNever;
   });

@@ -76,6 +76,7 @@ class ClientThread {
   std::unique_ptr<ClientCore> core_;
   BatchPacer pacer_;
   TimePoint batch_start_time_;
+  TimePoint wake_time_;  // When the current batch got its events.
   bool is_cancelled_ = false;
   bool drops_own_tasks_ = false;
 

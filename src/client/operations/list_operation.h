@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/client_context.h"
-#include "client/listing_overload.h"
+#include "client/overload.h"
 #include "wire/common_prefix.h"
 
 namespace kaskade {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Tells a listing that has failed because of other listings from one that has met an outage. Both have one code.
+// Tells a request that has failed because of other requests from one that has met an outage. Both have one code.
 
 #include <fmt/format.h>
 
@@ -13,6 +13,8 @@ namespace kaskade {
 
 inline constexpr std::string_view kListingOverloadPrefix = "too many listings: ";
 
+inline constexpr std::string_view kOverloadPrefix = "overload: ";
+
 inline std::string DescribeQueuedListing(size_t running_count) {
   return fmt::format("{}it waited behind {} others, and was not sent", kListingOverloadPrefix, running_count);
 }
@@ -24,6 +26,11 @@ inline bool HasEndedWait(const Status& status) {
 
 inline bool IsListingOverload(const Status& status) {
   return HasEndedWait(status) && status.message().starts_with(kListingOverloadPrefix);
+}
+
+// Whether the request was never sent, because the client has too many.
+inline bool IsClientOverload(const Status& status) {
+  return status.code() == StatusCode::kUnavailable && status.message().starts_with(kOverloadPrefix);
 }
 
 }  // namespace kaskade
