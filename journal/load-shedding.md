@@ -32,7 +32,9 @@ One run each, on a machine with a load average of 100 to 390, so each has its ow
 | | Offered, over the closed loop's rate | Completed, over that rate | The excess |
 |---|---|---|---|
 | Before | 2.0 | 29% | Failed at its timeout |
-| After | 2.6; 2.5 | 65%; 70% | Refused at once |
+| After | 2.6; 2.5; 2.2 | 65%; 70%; 70% | Refused at once |
+
+In samples from the ends of two of those runs, served requests took 0.3 to 0.4 s at the median. At 75% of the closed loop's rate, a rack that lost power and returned failed no request, although the slowest waited 5 s.
 
 That misses "near capacity". If the whole loss is the refusals, one costs 1.6 µs, with the generator's key, payload and sample, against 9 µs for a served request. In a large cluster, where nothing batches, a served one costs more and the loss would be smaller; I have not measured that.
 

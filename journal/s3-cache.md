@@ -46,3 +46,19 @@ The first read of an object therefore takes the old path, and the nodes send a p
 
 The S3 simulator draws caches of a few blocks. It catches a read that shares an earlier check (seed 22), a lookup that ignores the version (88), and a load that does (7).
 Its first run failed because the model of the cluster had no checksums. It has one thread for each gateway; `tests/s3/test_cache.py` has four.
+
+## Results
+
+`cd tests && python3 -m s3.measure_interference viral 4`: 12 nodes, 540 gets of 4 KiB and 60 of 2 MiB a second, and 300 of the viral object; three runs of 3 s on a machine with a load average of 100 or more. They include the [fair queue](s3-fair-queue.md).
+
+| | Without the viral object | With a third of the reads |
+|---|---|---|
+| Copies that the nodes sent for 858 reads | | 1, 2, 3, by a difference of TCP counters that is exact to about 3. Without the cache: 883 to 903 |
+| p99 of 4 KiB | 3.6, 3.9, 3.9 ms | 5.3, 5.4, 5.4 ms |
+| p99 of 2 MiB | 7.5, 8.4, 12.1 ms | 9.5, 9.3, 10.4 ms |
+
+The target of 1.25 times is missed for small gets, at 1.4. The viral object is ten times all other bytes, and I have not separated the gateway's delay from that of the shared cores.
+When 128 connections read it as fast as they can, 6 GB/s, the medians are 4.5 and 9 ms.
+
+The costs, from single runs on a quiet machine with the cache on and off: gets of 4 KiB fell from 90,000 to 83,000 a second, while those of 256 KiB rose from 28,000 to 42,000, and of 8 MiB from 914 to 1,240.
+The one read that loads an object of 64 MiB ran at about half the speed of an uncached one.
