@@ -11,7 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-IDLE_TIME_S = 10
+IDLE_TIME_S = 6
 
 
 def read_pid(directory: Path) -> int:
@@ -71,7 +71,9 @@ class Phase:
         self.leader_count = self.cluster.count_log_lines(": leading")
         self.start_time = time.monotonic()
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, exception_type: object, *_: object) -> None:
+        if exception_type:
+            return
         duration_s = time.monotonic() - self.start_time
         monitors, nodes = (
             [cpu_time - self.cpu_times.get(pid, 0) for pid, cpu_time in self.read_cpu_times(kind).items()]
@@ -91,16 +93,16 @@ def print_footprint(cluster: Cluster, kind: str) -> None:
           f"{thread_count:.0f} threads, {descriptor_count:.0f} descriptors", flush=True)
 
 
-def print_command_times(cluster: Cluster) -> None:
+def print_command_times(cluster: Cluster, *commands: str) -> None:
     results = []
-    for command in (("put", "key", "-"), ("get", "key", "-"), ("ls",), ("status",)):
+    for command in commands:
         durations_ms = []
-        for _ in range(5):
+        for _ in range(3):
             start_time = time.monotonic()
-            cluster.run_command(*command)
-            durations_ms.append((time.monotonic() - start_time) * 1000)
-        results.append(f"{command[0]} {statistics.median(durations_ms):.0f} ({max(durations_ms):.0f})")
-    print("commands, median (max) ms:", ", ".join(results), flush=True)
+            cluster.run_command(*command.split())
+            durations_ms.append(f"{(time.monotonic() - start_time) * 1000:.0f}")
+        results.append(f"{command.split()[0]} {', '.join(durations_ms)} ms")
+    print("; ".join(results), flush=True)
 
 
 def measure_cluster(cluster: Cluster, start_options: list[str], rack_size: int) -> None:
@@ -110,10 +112,9 @@ def measure_cluster(cluster: Cluster, start_options: list[str], rack_size: int) 
     time.sleep(IDLE_TIME_S)
     with Phase(cluster, "idle"):
         time.sleep(IDLE_TIME_S)
-    for kind in ("node-", "monitor-", "gateway"):
-        if cluster.list_pids(kind):
-            print_footprint(cluster, kind)
-    print_command_times(cluster)
+    print_footprint(cluster, "node-")
+    print_footprint(cluster, "monitor-")
+    print_command_times(cluster, "put key -", "get key -", "status", "ls")
     with Phase(cluster, "rack marked down"):
         cluster.run_testbed("fault", "kill", "rack:1")
         cluster.wait_until(down_count=rack_size)
@@ -124,6 +125,10 @@ def measure_cluster(cluster: Cluster, start_options: list[str], rack_size: int) 
     with Phase(cluster, "restart"):
         cluster.run_testbed("start")
         cluster.wait_until(down_count=0)
+    with Phase(cluster, "2 index servers started"):
+        cluster.run_testbed("start", "--index-servers=2")
+        time.sleep(2 * IDLE_TIME_S)
+    print_command_times(cluster, "ls")
 
 
 def main() -> None:
@@ -135,7 +140,7 @@ def main() -> None:
     parser.add_argument("--log-directory", type=Path, help="keep the monitors' logs here")
     arguments, start_options = parser.parse_known_args()
     start_options += [f"--nodes={arguments.nodes}", f"--racks={arguments.racks}", f"--groups={arguments.groups}",
-                      "--sync-delay-ms=8", "--network-delay-ms=1"]
+                      "--sync-delay-ms=8", "--network-delay-ms=1", "--index-servers=0"]
     cluster = Cluster(arguments.binary, Path(tempfile.mkdtemp(prefix="kaskade-scale-", dir="/dev/shm")))
     try:
         measure_cluster(cluster, start_options, len(range(1, arguments.nodes, arguments.racks)))

@@ -46,11 +46,10 @@ Status ReloadCredentials(const std::string& path, const std::vector<S3Service*>&
 }
 
 ConnectionPoolOptions MakePoolOptions(const GatewayOptions& options, size_t thread_count) {
-  constexpr size_t kMaxDefaultConnectionCount = 16384;
   constexpr size_t kThreadsPerPoolThread = 2;
+  // Sharing costs CPU time, so by default it waits for a lack of descriptors (journal/shared-connections.md).
   // Half of the descriptors are for HTTP. Each thread, and the background client, has two connections to a node.
-  const size_t connection_count =
-      options.max_node_connection_count.value_or(std::min(kMaxDefaultConnectionCount, GetDescriptorLimit() / 2));
+  const size_t connection_count = options.max_node_connection_count.value_or(GetDescriptorLimit() / 2);
   return {.identity = kAnyGateway,
           .thread_count = (thread_count + kThreadsPerPoolThread - 1) / kThreadsPerPoolThread,
           .max_unshared_node_count = connection_count / (2 * (thread_count + 1))};

@@ -16,7 +16,8 @@ struct GatewayOptions {
   std::optional<size_t> thread_count;
   std::optional<size_t> memory_budget_size;
   std::optional<size_t> cache_size;  // 0 for no cache.
-  // If the threads would need more connections to nodes than this, they share them. If unset, it follows those limits.
+  // If the threads would need more connections to nodes than this, they share them. If unset, it follows the descriptor
+  // limit.
   std::optional<size_t> max_node_connection_count;
   HttpServerOptions server;
   SweepOptions sweep;

@@ -77,7 +77,7 @@ void AddServeCommand(CommandLine& command_line) {
       ->check(CLI::Range(1, 256));
   command.add_option("--max-node-connections", options->max_node_connection_count,
                      "The threads share their connections to nodes if they would need more than this (default: "
-                     "16384, at most half of the descriptor limit)");
+                     "half of the descriptor limit)");
   command
       .add_option_function<size_t>(
           "--memory-budget-mib", [options](size_t size) { options->memory_budget_size = size << 20; },
