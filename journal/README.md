@@ -49,6 +49,8 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [The return after a site-wide power cut](site-restart.md)
 - [Committing the map: compare-and-swap, no lease](map-commit.md)
 - [Publishing an epoch to 1,000 nodes](map-publication.md)
+- [2,400 nodes on one machine: relays, beacons and starts](map-relays.md)
+- [The map in pages](map-pages.md)
 - [Placement: a stored table and one incremental balancer](placement.md)
 - [Balancing bytes, and hosts as failure domains](balancing-bytes.md)
 - [Splits outside the node: the map of leaves, clients and consumers](split-routing.md)
@@ -163,6 +165,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [The gateway's CPU time](s3-speed.md)
 - [The sweeper: proof, time and full disks](s3-sweeper.md)
 - [S3 throughput for clips](s3-throughput.md)
+- [Connections that a gateway's threads share](shared-connections.md)
 - [Converting the uploads of earlier releases](s3-upload-conversion.md)
 - [Versioning](s3-versioning.md)
 
