@@ -33,6 +33,7 @@ Pages are keyed by ID and not by position, so that they are equal in processes t
 | Figure | Before | After | Method |
 |---|---|---|---|
 | Peak resident memory of a node, 2,400 nodes and 80,000 groups | 35 MB | 20 MB | `workloads/target-size.json`, one run each of ff3421f4 and ea10ca66; the largest node, with about 9 MB of shared code |
+| The same, on the final code | | 17 MB | |
 | The same, 960 nodes and 32,000 groups | 18 MB | 14 MB | Likewise |
 
 [map-relays.md](map-relays.md) has the start and the commands at the target size.

@@ -22,7 +22,17 @@ A client changes to the pool when it learns of one node too many, which is like 
 
 I expected no gain from batching, since a gateway at 70,000 requests a second sends each of 2,400 nodes 60 messages a second, and up to four more wake-ups for each request.
 
-GATEWAY_TABLE
+8 threads serve 20,000 requests a second on 4 KiB objects. The first two rows are one commit on 480 nodes, in two alternating runs of 6 s on a host that withheld CPU time. The others are one run each on 960 nodes,
+and their commits differ in more than the pool.
+
+| Connections | Descriptors, with HTTP | Memory, MB | CPU for a request, µs | Median read, ms |
+|---|---|---|---|---|
+| Own | 5,330; 5,336 | 106; 106 | 225; 227 | 5.8; 5.6 |
+| Shared | 1,501; 1,500 | 105; 106 | 259; 237 | 7.7; 5.4 |
+| Own, ff3421f4 | 10,859 | 205 | 185; at 4,000 a second 225 | 5.1 |
+| Shared, ea10ca66 | 1,250 | 300, with the new cache | 252; at 4,000 a second 406 | 5.6 |
+
+So sharing costs 5 to 36% more CPU time under load, and saves no memory in the process. The kernel's memory was not measured.
 
 **Sharing costs CPU time, so it begins only when the connections would exceed half of the descriptor limit.** My first default, 16,384 connections, was a guess from before these figures. `--max-node-connections` lowers it.
 

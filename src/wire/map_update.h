@@ -25,7 +25,7 @@ struct MapReceiver {
   bool operator==(const MapReceiver&) const = default;
 };
 
-// A monitor sends it to one of `receivers`, which passes it on unchanged to the others. So only the monitor decides who
+// A monitor sends it to a node in the rack of `receivers`, which passes it on unchanged. Only the monitor decides who
 // gets which epoch (rule E6), and a relay can only delay or lose it.
 struct RelayedMapUpdate {
   uint32_t monitor_index = 0;

@@ -180,12 +180,17 @@ size_t MapPublisher::SendRelayedUpdate(std::vector<MapReceiver> receivers) {
   Epoch known_epoch = map_.epoch;
   for (const MapReceiver& receiver : receivers)
     known_epoch = std::min(known_epoch, MarkSent(MakeNodePeer(receiver.node)));
-  // The same node is usually chosen, so its connections are open. Witnesses tend to have the lowest IDs.
-  const auto rank_relay = [&](const MapReceiver& receiver) {
-    return std::tuple(!network_.IsCongested(MakeNodePeer(receiver.node)), arbiter_.IsHeard(receiver.node),
-                      receiver.node);
+  // A relay keeps its connections, so the choice must be stable: any node of the rack that has the map, or else a
+  // receiver. Witnesses tend to have the lowest IDs.
+  const auto rank_relay = [&](NodeId node) {
+    const PeerId peer = MakeNodePeer(node);
+    const auto found = subscribers_.find(peer);
+    const bool has_map = found != subscribers_.end() && found->second.sent_epoch == map_.epoch && map_.nodes[node].up;
+    const bool is_receiver = std::ranges::find(receivers, node, &MapReceiver::node) != receivers.end();
+    const bool is_heard = arbiter_.IsHeard(node);
+    return std::tuple(is_receiver || (has_map && is_heard), !network_.IsCongested(peer), is_heard, node);
   };
-  const NodeId relay = std::ranges::max(receivers, {}, rank_relay).node;
+  const NodeId relay = std::ranges::max(rack_nodes_[rack_indexes_[receivers.front().node]], {}, rank_relay);
   network_.Send(MakeNodePeer(relay), RelayedMapUpdate{options_.index, std::move(receivers), MakeUpdate(known_epoch)});
   return CountUpdateRows(known_epoch);
 }
