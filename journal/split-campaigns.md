@@ -37,8 +37,17 @@ The other six (105, 301, 303, 305, 604, 1102) all use S3 and one index server. A
 | With splits, beside two other campaigns | 0 of 3, with listings of up to 12, 46 and 55 s |
 | Four splits of all groups and one outage of 4 s: p99 of listings | 7.7 s; 6.0 s with the 3 groups unsplit, and 7.0 s with 48 groups from the start |
 
-So the overload needs no split, and the same seeds can pass with splits. Only two of the controls ran side by side with their split run, and those passed where it failed with 4 and 55 listings.
-Whether a forced split during an outage prolongs the overload is therefore open. It needs a quiet machine. The policy splits only clean groups.
+That table suggests that splits cause the overload, but its rows ran under different loads. Only two controls ran side by side with a split run; they passed, and it failed with 4 and 55 listings.
+Seed 4, which had failed in `test_split_campaign_round_passes`, then ran six times at once:
+
+| Groups | Failed listings | Other failed requests |
+|---|---|---|
+| 2, split into 13 | 16, 61, 849 | 0 |
+| 2, no split | 1 | 0 |
+| 40, no split | 1,231, 1,720 | 0 |
+
+So the overload needs no split, and grows with the number of groups. It is not fixed: with about one core for the whole cluster, repeated S3 listings keep it overloaded long after an outage.
+Whether that also happens with enough CPU time is untested.
 
 ## Wrong guesses
 
