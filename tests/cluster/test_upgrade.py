@@ -206,3 +206,32 @@ def test_new_cluster_has_version_3(deployment, select_release):
     assert b"cluster version 3 needs 0.3.0" in deployment.run("ls", check=False).stderr
     select_release("new")
     assert get_cluster_version(deployment) == 3
+
+
+def test_hosts_and_disk_sizes_replace_the_weights_at_version_3(select_release):
+    def get_shares():
+        deployment.wait_until_clean()
+        nodes = deployment.get_nodes()
+        return [(nodes[node]["host"], nodes[node]["weight"], nodes[node]["target_count"]) for node in (0, 3)]
+
+    def restart_node(node, *options):
+        deployment.stop_processes(f"node-{node}")
+        deployment.start_node(node, *options)
+
+    with Deployment() as deployment:
+        deployment.start_new_cluster(GROUP_COUNT)
+        select_release("new")
+        upgrade_monitors(deployment)
+        deployment.run("maintenance", "off")
+        for node in (1, 2, 4, 5):
+            restart_node(node)
+            deployment.wait_until_clean()
+        restart_node(0, "--host", "small", "--capacity-bytes", 2**30)
+        deployment.wait_until_clean()
+        restart_node(3, "--host", "large", "--capacity-bytes", 3 * 2**30, "--weight", 200)
+        wait_until(lambda: get_cluster_version(deployment) == 2, "cluster version 2")
+        assert get_shares() == [("", 100, 8), ("", 200, 16)]
+        assert deployment.run("reweight", "node:0", 50, check=False).returncode == CONDITION_FAILED
+        deployment.run("finish-upgrade", "--yes")
+        deployment.wait_for_node(3, host="large")
+        assert get_shares() == [("small", 100, 6), ("large", 100, 18)]

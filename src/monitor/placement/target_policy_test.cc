@@ -66,7 +66,7 @@ TEST_F(TargetPolicyTest, LargeGroupsLeaveANodeWithinTheLimitOfItsHost) {
   EnlargeGroupsOfNode0(kGibibyte / 4, 4);
   cluster_.RunFor(60s);
   // The scripted nodes finish no move.
-  EXPECT_EQ(SumOnNode(0), kGroupCount / 2 - cluster_.options.moves_per_host);
+  EXPECT_EQ(SumOnNode(0), kGroupCount / 2.0 - cluster_.options.moves_per_host);
   EXPECT_FALSE(cluster_.GetMonitor(0).GetHealth().is_balanced);
 }
 
