@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import time
 
 import pytest
@@ -9,9 +10,9 @@ import pytest
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.full_stores import fill_cluster
 from cluster.harness import wait_until
-from cluster.mounts import create_cluster_on_ext4
+from cluster.mounts import create_cluster_on_ext4, get_data_directory
 from cluster.status_codes import OK
-from promises.faults import assert_no_damage_reports, assert_no_new_members
+from promises.faults import apply_faults, assert_no_damage_reports, assert_no_new_members
 
 SEED = int(os.environ.get("KASKADE_SPLIT_SEED", "1"))
 
@@ -67,3 +68,26 @@ def test_full_file_systems_split_and_return_their_space():
             wait_until(lambda: client.put_object(b"new", data) == OK, "a put")
             assert len(fill_cluster(client, 100, data)) > 0.8 * len(keys)
         assert_no_damage_reports(cluster)
+
+
+@pytest.mark.long
+def test_last_copy_without_its_index_yields_the_objects_of_retired_groups(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=64_000_000)
+    keys = make_keys(1000, 20, b"old-")
+    with BulkClient(cluster) as client:
+        assert run_requests(lambda key: client.put_object(key, make_value(key)), keys).keys() == {OK}
+        for _ in range(3):
+            cluster.run("split", "--all", "--force")
+            for _ in range(40):  # Garbage collection then drops the segments with the fork.
+                run_requests(lambda key: client.put_object(key, os.urandom(8000)), make_keys(60, 20, b"hot-"))
+    cluster.wait_until_clean()
+    apply_faults(cluster, "kill", 0, 1, 2)
+    apply_faults(cluster, "wipe", 1, 2)
+    shutil.rmtree(get_data_directory(cluster, 0) / "index")
+    apply_faults(cluster, "restart", 0, 1, 2)
+    for node in range(3):
+        cluster.wait_for_node(node, up=True, generation=2)
+    cluster.run("declare-lost", "--yes", "--timeout-s", 30)
+    cluster.wait_until_clean()
+    with BulkClient(cluster) as client:
+        assert_values(client, [key for key in keys if len(make_value(key)) < 100_000], make_value)

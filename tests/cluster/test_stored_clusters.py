@@ -110,6 +110,9 @@ def test_a_cluster_that_a_release_stored_opens(format_version, source):
         assert [(node["generation"], node["in"]) for node in nodes] == [(1, node != 5) for node in INITIAL_NODES]
         wait_until(lambda: deployment.run_json("status")["epoch"] >= FIRST_BALLOT_EPOCH, "an epoch with ballots")
         deployment.run("finish-upgrade", "--yes")
+        if source == "etcd":
+            deployment.run("split", "--all", "--force")
+            assert {key: deployment.get_object(key) for key in expected_objects} == expected_objects
         with open_s3_client(deployment) as s3:
             verify_s3_objects(s3)
 

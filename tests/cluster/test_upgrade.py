@@ -109,6 +109,9 @@ def test_rolling_upgrade_under_load_from_old_and_new_clients(select_release):
             assert b"No client or gateway of release 0.2.0 is connected" in result.stderr, result
             assert get_cluster_version(deployment) == 3
         assert_objects_are_usable(deployment)
+        deployment.run("split", "--all", "--force")
+        deployment.wait_until_clean()
+        assert_objects_are_usable(deployment)
         assert {node["generation"] for node in deployment.run_json("status")["nodes"]} == {1}
 
 
