@@ -57,4 +57,5 @@ Reading found two defects that no random test had: a collection step that overla
 
 - During the separation, a scan by index passes the source's entries of the other descendants without a bound. For a child without records that is the whole source. Listings are bounded, since they count foreign keys.
 - The fork reads the shared keys from the index on the node's thread, with two seeks in each run if they are cold.
+- A start may give the relatives a claim on a packed blob that was completed just before its group's deletion. The blob is removed anyway, and the claim expires.
 - The merges after a separation were measured only on tmpfs.

@@ -52,6 +52,7 @@ TEST_P(ModelTest, MatchesReferenceModel) {
     const Sequence sequence = store_->RequestSync();
     Reopen();
     ASSERT_GE(store_->GetDurableSequence(), sequence);
+    workload.ReleaseBlobsOfDeletedRecords();
     ASSERT_EQ(DescribeStore(*store_), workload.DescribeModel());
     ASSERT_EQ(VerifyPayloads(store_), 0);
   }

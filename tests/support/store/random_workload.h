@@ -169,7 +169,20 @@ class RandomWorkload {
     ++fork_count_;
   }
 
+  // Call it after a start. That takes a provisional blob for unused if only the record of a deleted relative names it.
+  void ReleaseBlobsOfDeletedRecords() {
+    for (const GroupId group : groups_) {
+      for (const RequestId blob : store_->ListUnusedBlobs(group)) {
+        if (deleted_record_blobs_.contains(blob)) store_->ReleaseUnusedBlob(group, blob);
+      }
+    }
+  }
+
   void DeleteGroup(GroupId group) {
+    for (const auto& [key, object] : GetModelGroup(group).objects) {
+      const std::optional<RequestId>& blob = object.stored.record.blob;
+      if (fork_interval_ != 0 && blob && !object.stored.missing) deleted_record_blobs_.insert(*blob);
+    }
     installed_indexes_[group].clear();
     ++terms_[group];
     if (fork_interval_ != 0) staged_blobs_[group].clear();  // A new group cannot cancel the claims on them.
@@ -491,6 +504,7 @@ class RandomWorkload {
   std::map<GroupId, std::vector<RequestId>> foreign_blobs_;  // Those that only a relative will use.
   std::map<uint64_t, std::optional<GroupId>> blob_groups_;   // By sequence: the group whose record has named it.
   std::vector<GroupId> groups_ = {0, 1, 2};                  // Those that it mutates.
+  std::set<RequestId> deleted_record_blobs_;
   std::optional<GroupId> deleted_root_;
   uint64_t fork_interval_ = 0;
   uint64_t fork_count_ = 0;
