@@ -105,3 +105,7 @@ Without objects over 32 KB, two gateways still had a read p99 of 158 and 219 ms,
 I have not found what amplifies it. A thread that is 40% busy needs long to work off a pause, and with shared connections each paused thread may delay the others. In the native run the last were the objects of 64 MB.
 
 **What the test network limits.** A machine sends at most about 270 MB/s, so the mean object has 10 KB where the user's has 250, and a round trip takes 10 ms. The stores held 2 GB. **Extrapolated:** that 2,400 nodes behave as these 60 at the same load for each.
+
+## With map relays
+
+**Question for many machines.** At 2,400 nodes one machine is saturated, and its control stall varied from 30 to 338 ms. Have the relays and the compact map removed the first start of 59 s, the monitors' overload and the slow down marks of the first table?
