@@ -42,7 +42,7 @@ def test_every_group_outlives_a_host_in_two_racks(start_cluster):
 
 
 def test_copies_leave_a_shared_host_once_a_third_host_is_added(start_cluster):
-    cluster = start_cluster(nodes=4, racks=1, nodes_per_host=2, groups=16)
+    cluster = start_cluster(nodes=4, racks=1, nodes_per_host=2, groups=16, auto_split="false")
     assert list_risks(cluster).keys() == {"host:0", "host:1", "rack:0"}
     with cluster.run_verified_load():
         cluster.start(nodes=6)
@@ -91,7 +91,7 @@ def test_node_with_large_groups_gives_some_away(start_cluster):
 
 
 def test_added_nodes_get_their_share_under_load(start_cluster):
-    cluster = start_cluster(nodes=3, groups=120, capacity_bytes=2**30, disk_ratios="1,2,1")
+    cluster = start_cluster(nodes=3, groups=120, capacity_bytes=2**30, disk_ratios="1,2,1", auto_split="false")
     faults = [
         {"at_s": 0.5, "action": "add-nodes", "count": 3},
         {"at_s": 3, "action": "none", "target": "host:5"},

@@ -14,7 +14,7 @@ GROUP_COUNT = 48
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(nodes=8, racks=4, groups=GROUP_COUNT)
+    return start_cluster(nodes=8, racks=4, groups=GROUP_COUNT, auto_split="false")
 
 
 def get_replicas(cluster):
