@@ -46,3 +46,11 @@ made a stream report a false `loss`. Epochs cannot tell the cases apart, since a
 A group belonged to the one of 256 ranges that has its first hash. Below 256 roots an upper child lands in another range, whose checkpoints know nothing of it, so its objects would have begun to age again.
 A handover would have to translate checkpoints between two independent clocks. Instead a range has all leaves of the roots that start in it. With at least 256 roots, which `init` defaults to, that is the same.
 The cost is with few roots: 48 that grow to 80,000 groups give 48 states of 1,700 groups each. The unit test bounds 312 groups with a year of checkpoints by 500 KB, so such a state has up to 2.7 MB.
+
+## The stall
+
+The floor is one peering and one write after the client has the map. [performance.md](../docs/performance.md#splits) has the figures: up to 10 groups of one node split within the control's own stall, 23 to 37 ms.
+
+My first workload split all 32 to 52 groups of a node in one epoch, and **missed the target**: 56 to 69 ms, with 22 to 50 takeovers each time. Nearly all of the slowest groups had that node as their primary; the others stalled for 32 to 44 ms.
+So it probably pauses for longer than the 3 ms after which a third voter offers a ballot. I did not profile that. A fork copies the results and splits the changes since the last checkpoint, on the event loop.
+The policy gives a node at most 10 splits in an epoch. The command is one epoch, so that it splits all its groups or none, and `--all` pays this stall.
