@@ -30,6 +30,8 @@ A group with two voters needs a new member, and only a down mark provides one. A
 
 The mark took a report's 50 ms and a timeout of 200. A false mark costs a group those 125 ms, so it pays to wait about as long and no longer: the timeout is now 50 ms, and still grows with the node's lag. The mark came after 148 ms instead of 311.
 
+With every node paused 10% of the time for 12 s, neither timeout gave a false mark. A voter with 60 ms of delay is now marked down, which cut its groups' stall from 2.3 s to 267 ms (one run each).
+
 Not built: choosing the new target in the epoch of the mark, for 26 ms. That epoch does not know yet whether most nodes are down, in which case no data should move. Reaching 50 ms would need a third voter in a live voter's rack, which the rack rule forbids.
 
 ## The double crash
