@@ -42,3 +42,12 @@ node's registration, a few groups had not resumed yet, and waited through the se
 ## Racks on 1,000 nodes
 
 The same faults on 12 to 60 nodes are near their floors, and at 1,000 nodes the median group is slow too (83 and 101 ms after an eviction). So the cause is presumably the shared CPU: 1,000 processes apply 33 to 46 epochs on 32 cores. I did not profile it.
+
+## Through S3
+
+`stall-peak` on 60 nodes with 4,000 requests a second, one run on the shared machine, against a target of 75 ms. The controls gave 27 and 31 ms, `ignore-peers` 64, the stops 30 and 40, their returns 29 and 35, the double crash 31, and the return after an eviction 35.
+
+## A simulator seed
+
+One of 20,000 seeds, 8076 on commit bc71e4b, ended with a voter change that never started. Its scenario has an `echo_timeout` of 345 ms, so an idle node counts as monitored for only a third of each second between its heartbeats. The sweeps, two a second, stayed in the other
+two thirds for 50 s. The default of 2.5 s has no such gap. The scenario is unchanged.
