@@ -46,6 +46,10 @@ once the source is empty. The sum over the groups that share a blob directory is
 
 I had guessed that the hash tables cost the 39 ms. A profile showed them at a sixth.
 
+**On real processes the target is missed when one group has all of a store's changes.** One run of 3 nodes with one group of 500,000 objects, 5,000 requests a second, 8 ms syncs and 1 ms messages: the write stall
+was 97 ms for the first split, with 4 false takeovers, and 41 ms for a second one 5 s later; the control was 32 ms. The likely cause, not confirmed, is that only the first had many uncommitted changes to distribute,
+long enough to trigger a takeover. A checkpoint before a planned split, or the design's table beneath the children, would remove that time. Loading 3 million objects into one group of a cluster did not finish in 4 minutes.
+
 ## Tests
 
 The random workload forks to depth 3, deletes children and creates groups again, in the model, crash and salvage tests. The model test ends by comparing the saved counts with the records, deleting all groups,

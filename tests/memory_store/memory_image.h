@@ -49,7 +49,7 @@ struct MemoryImage {
   Sequence sequence = 0;
   std::map<GroupId, MemoryGroup> groups;
   std::pair<uint64_t, Sequence> opened_state = {0, 1};  // The boot count and the sequence at the latest open.
-  GroupTree tree;                                       // Set by the first fork.
+  GroupTree tree;                                       // Set by SetGroupTree or the first fork.
 
   const MemoryGroup* FindGroup(GroupId group) const;
   void ForkGroup(GroupId parent, GroupTree fork_tree);

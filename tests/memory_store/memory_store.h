@@ -81,6 +81,7 @@ class MemoryStore : public Store {
   void RepairTailEntry(GroupId group, const LogEntry& entry) override;
   void DeleteGroup(GroupId group) override;
   void ForkGroup(GroupId parent, GroupTree tree) override;
+  void SetGroupTree(GroupTree tree) override { image_.tree = tree; }
 
   Sequence RequestSync() override { return requested_sequence_ = image_.sequence; }
   Sequence GetDurableSequence() const override { return durable_image_.sequence; }
