@@ -109,3 +109,17 @@ I have not found what amplifies it. A thread that is 40% busy needs long to work
 ## With map relays
 
 **Question for many machines.** At 2,400 nodes one machine is saturated, and its control stall varied from 30 to 338 ms. Have the relays and the compact map removed the first start of 59 s, the monitors' overload and the slow down marks of the first table?
+
+Commit 3f213445: 2,400 nodes and 80,000 groups on 60 machines, monitors with 4 cores where they had 2, and 24 generators. One run of each row, on other hosts than before, which withheld 1.3 cores of the median rack and 4.8 of the worst.
+Both runs under load are void, with a generator lag p99 of 24 and 57 ms. Neither had a violation or a failed request.
+
+| Phase | Measured | Before | Limit | Where the time goes | Why the last were last |
+|---|---|---|---|---|---|
+| First start, until clean | 8.3 s | 59 s | 2 s | Racks have 6.8 of 8 cores idle, monitors 2.6 of 4. The busiest monitor sends 12 MB/s | Not traced: `status` gave no answer between 2.3 and 8.3 s |
+| Read; write, at 405,000 a second | 23, 206 ms; 34, 250 ms | | 10; 21 ms | 1.8 cores in nodes, 3.7 idle. A node's loop runs 4% of the time, and waits for a core 25% | The median generator had a read p99 of 114 ms. Generator 0, which also watches the map, had 6.1 s |
+| Write stall, control | 119, 2,073, 7,954 ms | | 21 ms | As above | All 30 slowest came from generator 0. The median generator's p99 is 214 ms |
+| Write stall, silent rack | 170, 455, 1,750 ms | | 42 ms | As above | 20 of the 30 slowest had a remaining voter in one rack. The median generator's p99 is 484 ms |
+| The rack's down marks; clean after its return | 2.3 s; 13.9 s | Over 4 s; 18 s | 1.1 s; 1.3 s | The leader's loop uses 0.6 cores | The cluster became clean only when the load ended, since takeovers and hand-backs never stop: 50,912 false ones in the run |
+| All of it, at 810,000 a second | Reads 41 ms, 28 s | 27 ms, 30 s, with 454,063 failures at 1,080,000 | | | Five generators had a read p99 over 12 s, and twelve under 300 ms. The load started 9 s late, so its faults missed their probes |
+
+The monitors are no longer the bottleneck, although standby monitors still claimed the lead three times for under a second. **What stands in the way** now is a client on a paused host: it needs many times the pause to recover, as the gateways of the whole job did.
