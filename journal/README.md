@@ -180,6 +180,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [An independent check of witnesses and quarantine](history-check.md)
 - [An independent check of uploads, the bucket fence and lifecycle rules](upload-check.md)
 - [An independent check of log-only voters, sorted segments and credits](full-node-check.md)
+- [An independent check of the cache, versioning and shared MD5 lanes](gateway-check.md)
 - [The fault campaign on real processes](fault-campaign.md)
 - [Measuring stalls](measuring-stalls.md)
 - [Probes, controls and slow links](probes.md)
