@@ -53,6 +53,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [The map in pages](map-pages.md)
 - [Placement: a stored table and one incremental balancer](placement.md)
 - [Balancing bytes, and hosts as failure domains](balancing-bytes.md)
+- [An independent check of the balancer, hosts, map relays and probation](placement-check.md)
 - [Splits outside the node: the map of leaves, clients and consumers](split-routing.md)
 - [When groups split by themselves](split-policy.md)
 - [Splits under faults on real processes](split-campaigns.md)

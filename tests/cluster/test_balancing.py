@@ -7,7 +7,7 @@ import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
 from cluster.deployment import Deployment
-from cluster.harness import DEFAULT_LOAD, assert_no_errors, wait_until
+from cluster.harness import DEFAULT_LOAD, assert_no_errors, fetch_metrics, wait_until
 
 MEBIBYTE = 2**20
 
@@ -55,6 +55,38 @@ def test_status_names_one_machine_whose_nodes_claim_three_racks():
     with Deployment() as deployment:
         deployment.start_new_cluster(group_count=16)
         assert list_risks(deployment) == {f"host:{socket.gethostname()}": 16}
+
+
+def test_metrics_are_utf8_although_a_host_name_is_not():
+    with Deployment() as deployment:
+        deployment.create(group_count=4, node_count=3)
+        deployment.start_etcd()
+        deployment.start_monitors()
+        for node in range(3):
+            deployment.start_node(node, "--host", os.fsdecode(b'a"\xff'))
+        deployment.wait_until_clean()
+        leader_index = deployment.run_json("status")["leader_index"]
+        metrics = fetch_metrics(f"{deployment.host}:{9050 + leader_index}")
+        assert r'kaskade_monitor_groups_at_risk{kind="host",name="a\"\\xff"} 4' in metrics.splitlines()
+
+
+def test_only_a_new_weight_option_overrides_reweight():
+    def restart_and_get_weight(*options):
+        deployment.stop_processes("node-0")
+        deployment.wait_for_node(0, up=False)
+        deployment.start_node(0, *options)
+        deployment.wait_for_node(0, up=True)
+        return deployment.get_node_status(0)["weight"]
+
+    with Deployment() as deployment:
+        deployment.start_new_cluster(group_count=4)
+        assert restart_and_get_weight("--weight", 400) == 400
+        assert restart_and_get_weight() == 100
+        assert restart_and_get_weight("--weight", 400) == 400
+        deployment.run("reweight", "node:0", 50)
+        assert restart_and_get_weight("--weight", 400) == 50
+        assert restart_and_get_weight() == 50
+        assert restart_and_get_weight("--weight", 200) == 200
 
 
 def test_shares_follow_disks_and_weights(start_cluster):

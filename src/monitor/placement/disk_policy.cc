@@ -20,7 +20,10 @@ void RecordDisks(EpochBuilder& builder, const ReportTable& reports) {
       // Before version 3 the weight stood for the disk's size, which would now count twice.
       if (base_weight != 0) record.weight = kDefaultWeight;
     } else if (record.incarnation == Incarnation(builder.GetEpoch())) {
-      if (std::exchange(ledger.disk->boot_weight, record.weight) == record.weight) record.weight = base_weight;
+      const uint32_t old_boot_weight = std::exchange(ledger.disk->boot_weight, record.weight);
+      // Only a new `--weight` overrides `kaskade reweight`. Its removal does not.
+      const bool keeps_reweight = record.weight == kDefaultWeight && base_weight != old_boot_weight;
+      if (record.weight == old_boot_weight || keeps_reweight) record.weight = base_weight;
     }
     const StorageReport& report = reports.GetObservation(node).storage;
     if (report.boot_nonce != ledger.boot_nonce) continue;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "map/domain_risks.h"
 
 namespace kaskade {
@@ -51,8 +52,9 @@ void WriteMonitorMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsW
               waiting_groups[node].size(), {{"node", std::to_string(node)}});
   }
   for (const DomainRisk& risk : ListDomainRisks(monitor.GetMap())) {
+    // Prometheus rejects the whole page if a label is not UTF-8.
     add_gauge("groups_at_risk", "Groups that the loss of this rack or host alone would stop.", risk.group_count,
-              {{"kind", risk.kind}, {"name", risk.name}});
+              {{"kind", risk.kind}, {"name", EscapeText(risk.name)}});
   }
   add_gauge("missing_objects", "Payloads that live members lack.", health.missing_count);
   add_gauge("displaced_primaries", "Groups not led by their preferred primary.", health.handoff_count);
