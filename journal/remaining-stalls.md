@@ -50,4 +50,4 @@ The same faults on 12 to 60 nodes are near their floors, and at 1,000 nodes the 
 ## A simulator seed
 
 One of 20,000 seeds, 8076 on commit bc71e4b, ended with a voter change that never started. Its scenario has an `echo_timeout` of 345 ms, so an idle node counts as monitored for only a third of each second between its heartbeats. The sweeps, two a second, stayed in the other
-two thirds for 50 s. The default of 2.5 s has no such gap. The scenario is unchanged.
+two thirds for 50 s. The default of 2.5 s has no such gap. The scenario is unchanged; a node now sends its idle heartbeats at least 2.5 times in each `echo_timeout`.

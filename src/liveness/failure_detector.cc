@@ -153,7 +153,8 @@ void FailureDetector::SendHeartbeats() {
   }
   for (const PeerId monitor : identity_.monitors) network_.SendDatagram(monitor, heartbeat);
   announced_sequence_ = heartbeat.durable_sequence;
-  next_monitor_heartbeat_time_ = now + options_.GetIdleHeartbeatInterval();
+  // Only a heartbeat is echoed, so a longer interval would let `echo_timeout` expire beside running monitors.
+  next_monitor_heartbeat_time_ = now + std::min(options_.GetIdleHeartbeatInterval(), options_.echo_timeout * 2 / 5);
 }
 
 void FailureDetector::ReadHeartbeats() {

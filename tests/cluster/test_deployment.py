@@ -32,8 +32,8 @@ def test_status_names_the_cause_when_etcd_rejects_the_monitors():
         def read_error():
             return deployment.run("status", "--timeout-s", 0.5, check=False).stderr
 
-        # The alert depends on the version of etcd.
-        wait_until(lambda: re.search(b"bad certificate|certificate required", read_error()), "the TLS error reaches the operator")
+        alerts = re.compile(b"bad certificate|certificate required")  # Of etcd 3.4 and 3.5.
+        wait_until(lambda: alerts.search(read_error()), "the TLS error reaches the operator")
 
 
 def test_replace_each_monitor_at_a_new_address(deployment):
