@@ -122,6 +122,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Listings in bounded steps](listing-steps.md)
 - [What a listing costs other requests](listing-cost.md)
 - [Index servers](index-servers.md)
+- [The backlog of listings after an outage](listing-backlog.md)
 - [The run time of a command](command-line.md)
 
 ## Network and processes

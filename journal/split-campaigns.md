@@ -46,8 +46,8 @@ Seed 4, which had failed in `test_split_campaign_round_passes`, then ran six tim
 | 2, no split | 1 | 0 |
 | 40, no split | 1,231, 1,720 | 0 |
 
-So the overload needs no split, and grows with the number of groups. It is not fixed: with about one core for the whole cluster, repeated S3 listings keep it overloaded long after an outage.
-Whether that also happens with enough CPU time is untested.
+So the overload needs no split, and grows with the number of groups. With about one core for the whole cluster, repeated S3 listings keep it overloaded long after an outage.
+[listing-backlog.md](listing-backlog.md) has the causes.
 
 ## Wrong guesses
 

@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kMaxTailReadCount = 256;
 constexpr Duration kOutageCheckInterval = 100ms;
 constexpr Duration kRelayTimeout = 2s;
+// Also the least time between two restarts of a page, which bounds the requests to a server that alternates.
+constexpr Duration kIndexCheckInterval = 500ms;
 
 Result<std::vector<ObjectInfo>> DecodeRows(const Bytes& rows, size_t expected_count) {
   std::vector<ObjectInfo> entries;
@@ -47,6 +49,7 @@ void IndexedListOperation::HandleAdmission() {
 }
 
 void IndexedListOperation::Advance() {
+  if (ShouldReturnToIndex()) RestartPage();
   if (phase_ == Phase::kNew) {
     phase_ = Phase::kQueued;
     context_.indexed_listings.Submit(*this);
@@ -60,7 +63,9 @@ void IndexedListOperation::Advance() {
     if (read_groups_.empty()) return Complete(ListPage{std::move(entries_), truncated_});
     break;
   }
-  if (!IsRunning() || !IsDue(start_time_ + context_.options.listing_outage_timeout)) return;
+  if (!IsRunning()) return;
+  if (!direct_groups_.empty()) IsDue(context_.clock.now + kIndexCheckInterval);
+  if (!IsDue(start_time_ + context_.options.listing_outage_timeout)) return;
   if (const std::optional<std::string> description = DescribeUnavailableGroup()) {
     KASKADE_COVER("client_fails_indexed_listing_early");
     return Complete(Status(StatusCode::kUnavailable, *description));
@@ -97,7 +102,7 @@ void IndexedListOperation::StartSource(Source& source) {
   }
   const auto handle_page = [weak = weak_from_this(), &source](Result<ListPage> page) {
     const std::shared_ptr<IndexedListOperation> self = weak.lock();
-    if (self && self->IsRunning()) self->HandleDirectPage(source, std::move(page));
+    if (self && self->IsRunning() && source.listing) self->HandleDirectPage(source, std::move(page));
   };
   source.listing = std::make_shared<ListOperation>(
       context_, deadline_, ListOptions{options_.prefix, cursor, source.share}, delimiter_, source.groups, handle_page);
@@ -179,7 +184,9 @@ void IndexedListOperation::HandleIndexPage(Source& source, IndexPage&& page) {
   const uint32_t share = ComputeShare(static_cast<double>(groups.size()) / context_.map.groups.GetCount());
   StartSource(sources_.emplace_back(Source{.share = delimiter_.empty() ? share : options_.limit,
                                            .cursor = options_.start_after,
-                                           .groups = std::move(groups)}));
+                                           .slice = source.slice,
+                                           .groups = std::move(groups),
+                                           .omission_time = context_.clock.now}));
 }
 
 void IndexedListOperation::HandleDirectPage(Source& source, Result<ListPage>&& page) {
@@ -188,6 +195,39 @@ void IndexedListOperation::HandleDirectPage(Source& source, Result<ListPage>&& p
   if (page->truncated) source.cursor = page->objects.back().key;
   MergeEntries(std::move(page->objects));
   context_.AdvanceOperation(*this);
+}
+
+// A direct listing costs the nodes many times a page of the index. The backlog of an outage would keep them overloaded
+// long after the index is current again (journal/listing-backlog.md).
+bool IndexedListOperation::ShouldReturnToIndex() const {
+  const auto is_pending = [](const Source& source) { return source.request || source.listing; };
+  const auto allows_restart = [&](const Source& source) {
+    if (!source.listing) return !source.request;
+    return source.listing->IsQueued() && context_.clock.now >= source.omission_time + kIndexCheckInterval &&
+           context_.index_router.GetCompletePageTime(source.slice) > source.omission_time;
+  };
+  return read_groups_.empty() && std::ranges::any_of(sources_, is_pending) &&
+         std::ranges::all_of(sources_, allows_restart);
+}
+
+// Nothing of the first attempt remains, so the page equals that of a listing that starts now.
+void IndexedListOperation::RestartPage() {
+  KASKADE_COVER("client_returns_to_index");
+  ListTicket::unlink();
+  CancelDirectListings();
+  sources_.clear();
+  direct_groups_.clear();
+  tail_keys_.clear();
+  entries_.clear();
+  truncated_ = false;
+  phase_ = Phase::kNew;
+}
+
+void IndexedListOperation::CancelDirectListings() {
+  for (Source& source : sources_) {
+    const std::shared_ptr<ListOperation> listing = std::exchange(source.listing, nullptr);
+    if (listing && listing->IsRunning()) listing->Fail({StatusCode::kCancelled, "not needed"});
+  }
 }
 
 void IndexedListOperation::StartTailReads() {
@@ -276,9 +316,7 @@ void IndexedListOperation::Fail(const Status& cause) {
 void IndexedListOperation::Complete(Result<ListPage> result) {
   ListTicket::unlink();
   Stop();
-  for (const Source& source : sources_) {
-    if (source.listing && source.listing->IsRunning()) source.listing->Fail({StatusCode::kCancelled, "not needed"});
-  }
+  CancelDirectListings();
   done_(std::move(result));
 }
 

@@ -36,11 +36,12 @@ class IndexedListOperation final : public ClientOperation,
     uint32_t share = 0;
     // For a slice the first key that may follow, and otherwise the last one that it has returned. Unset at its end.
     std::optional<std::string> cursor;
-    // One of these two pairs is used. The second of a pair is set while it runs.
     uint32_t slice = 0;
-    std::optional<SliceRequest> request;
+    std::optional<SliceRequest> request;  // While it runs.
+    // Only for groups that the slice's server has omitted.
     std::vector<GroupId> groups;
-    std::shared_ptr<ListOperation> listing;
+    TimePoint omission_time;
+    std::shared_ptr<ListOperation> listing;  // While it is queued or runs.
   };
 
   enum class Phase : uint8_t { kNew, kQueued, kAdmitted, kRunning };
@@ -59,6 +60,10 @@ class IndexedListOperation final : public ClientOperation,
   bool ContinueSources();
   void HandleIndexPage(Source& source, IndexPage&& page);
   void HandleDirectPage(Source& source, Result<ListPage>&& page);
+  // Returns whether all pending work is queued direct listings, and their slices have served complete pages since.
+  bool ShouldReturnToIndex() const;
+  void RestartPage();
+  void CancelDirectListings();
   void StartTailReads();
 
   // Whether an entry with the name of `key` could still enter the page.

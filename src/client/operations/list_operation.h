@@ -34,6 +34,9 @@ class ListOperation final : public ClientOperation, private ListTicket {
   void Advance() override;
   void Fail(const Status& cause) override;
 
+  // Returns whether it waits behind other listings, and has sent nothing.
+  bool IsQueued() const { return phase_ == Phase::kQueued; }
+
   // Both return the start of an error message. The first returns nothing unless a group is known to be unavailable,
   // or has not answered a relayed request for `relay_timeout`.
   std::optional<std::string> DescribeUnavailableGroup(Duration relay_timeout) const;

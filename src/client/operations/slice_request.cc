@@ -19,6 +19,7 @@ bool SliceRequest::HandleReply(IndexListReply& reply) {
   if (attempt + 1 == attempts_.end()) hedge_time_ = TimePoint::min();
   is_overloaded_ |= reply.header.code == ReplyCode::kOverloaded;
   if (reply.header.code != ReplyCode::kOk) return true;
+  if (reply.page.omitted_ranges.empty()) context_.index_router.RecordCompletePage(slice_);
   const size_t omitted_count = CountOmittedGroups(reply.page);
   if (page_ && CountOmittedGroups(*page_) <= omitted_count) return true;
   page_ = std::move(reply.page);

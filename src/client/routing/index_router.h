@@ -14,7 +14,10 @@ namespace kaskade {
 class IndexRouter {
  public:
   IndexRouter(const Clock& clock, uint32_t server_count)
-      : clock_(clock), servers_(server_count), preferred_servers_(kaskade::GetSliceCount(server_count)) {
+      : clock_(clock),
+        servers_(server_count),
+        preferred_servers_(kaskade::GetSliceCount(server_count)),
+        complete_page_times_(preferred_servers_.size(), TimePoint::min()) {
     for (uint32_t slice = 0; slice < preferred_servers_.size(); ++slice) preferred_servers_[slice] = slice;
   }
 
@@ -28,6 +31,10 @@ class IndexRouter {
     return servers;
   }
   void PreferServer(uint32_t server) { preferred_servers_[server % GetSliceCount()] = server; }
+
+  // A complete page omits no group of its slice.
+  void RecordCompletePage(uint32_t slice) { complete_page_times_[slice] = clock_.now; }
+  TimePoint GetCompletePageTime(uint32_t slice) const { return complete_page_times_[slice]; }
 
   void RecordRequest(uint32_t server) {
     servers_[server].request_time = std::min(servers_[server].request_time, clock_.now);
@@ -49,6 +56,7 @@ class IndexRouter {
   const Clock& clock_;
   std::vector<ServerState> servers_;
   std::vector<uint32_t> preferred_servers_;
+  std::vector<TimePoint> complete_page_times_;  // By slice.
 };
 
 }  // namespace kaskade
