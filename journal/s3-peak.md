@@ -23,7 +23,8 @@ On the busy machine 7 single puts around such an overload all took 100 to 124 ms
 
 The disk has two rates, about 3.5 GB/s and 525 MB/s. The earlier phases write about 9 GB, after which it was slow in four of the six runs, and fast again once the cluster was deleted; I could not see the host's reason.
 A slow put gets 81 to 90% of the plain writers' rate, and a fast one 69 to 89% of MD5's 665 MB/s. The same switch falls into the phase of 8 MiB PUTs, and explains their range of 44 to 81 a second.
-The comparison now measures the disk in the same order, and also runs the large PUTs first on a new cluster. A slow put also makes three times as many disk requests, probably because the client takes the delay for a slow link and sends chunks of 256 KiB.
+Plain writers alone show it too: in consecutive phases of up to 4.8 and then 2.4 GB they allowed 109, 113, 27, 19 and 19 PUTs of 8 MiB a second. On a new cluster the single PUT took 573, 511 and 569 MB/s.
+The disk can recover within a second: once the writers right after a slow put got 988 MB/s. The comparison now measures the disk in the same order, and also runs the large PUTs first on a new cluster. A slow put also makes three times as many disk requests, probably because the client takes the delay for a slow link and sends chunks of 256 KiB.
 
 ## What each change gains alone
 
@@ -66,6 +67,9 @@ What remains of a GET is the kernel's copies and OpenSSL 3.0's AES-GCM, which la
 `MSG_ZEROCOPY` copies on loopback, and needs its completions to be read. After `vmsplice` nothing tells when the kernel has finished with a page; an acknowledgement does not, since a local receiver still refers to it.
 So a cached block is written once, and `MADV_DONTNEED` detaches its pages before the allocator gets them back. The two tests of `PageSender` fail without that, and without the discarding of a pipe's rest.
 Uncached chunks are still copied: they would need new pages and a TLB shootdown each.
+
+The busy machine misled me about small bodies. On the quiet one, GETs of 256 KiB fell from 41,900 to 43,400 a second with the copy to 35,000 to 40,900 without it, in separate series that agreed without the cache. The generator's time rose from
+130 µs to 230, probably because it now reads cold pages. Ranges of 1 MiB were unchanged, and GETs of 8 MiB rose from 1,240 to 1,390, or 1,765 with Reno. So only bodies over 1 MiB should be sent that way. [A patch](patches/copy-small-cached-bodies.patch) does that; it is not applied yet, and was tested but not timed.
 
 With BBR and no `fq`, TCP paces by timers, whose interrupts were 21% of the gateway's time; that hides most of this gain at 8 MiB. With Reno, uncached GETs of 8 MiB also rose from 781 and 863 a second to 1,023 and 1,039.
 Cubic, Debian's default, was not permitted in the test's namespace. The product leaves the algorithm to the administrator.
