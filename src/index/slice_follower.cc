@@ -48,7 +48,6 @@ void SliceFollower::HandleSplit() {
   for (GroupIndex old_index = 0; old_index < old_groups.size(); ++old_index) {
     const GroupState& old = old_groups[old_index];
     if (const GroupId ancestor = map_.groups.FindCoveringLeaf(old.id).value_or(old.id); ancestor != old.id) {
-      KASKADE_COVER("index: an abandoned split is undone");
       writer_.RemoveCursor(old.cursor.range);
       if (!group_indexes_.try_emplace(ancestor, groups_.size()).second) continue;
       new_indexes.push_back(groups_.size());

@@ -157,7 +157,9 @@ def test_alert_rules_follow_the_exported_metrics(unit_cluster, package_prefix):
     for scrape in scrapes:
         subprocess.run(["promtool", "check", "metrics"], input=scrape, text=True, check=True)
     exported_names = set(re.findall(r"^\w+", "".join(scrapes), re.MULTILINE))
-    assert set(re.findall(r"kaskade_\w+", rules_path.read_text())) <= exported_names
+    # This cluster has no such series. test_alert_fires_if_one_rack_can_stop_a_group checks its name.
+    rule_names = set(re.findall(r"kaskade_\w+", rules_path.read_text()))
+    assert rule_names - exported_names == {"kaskade_monitor_groups_at_risk"}
 
     def wait_for_alerts(*names):
         expected = {f"Kaskade{name}" for name in names}

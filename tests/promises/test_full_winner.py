@@ -9,6 +9,7 @@ import pytest
 
 from cluster.bulk_client import BulkClient, make_keys
 from cluster.full_stores import put_past_full_voter, put_until_refused
+from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from promises.clients import NativeClient
 from promises.faults import apply_faults, apply_monitor_faults
@@ -61,7 +62,7 @@ def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary, m
                 put_past_full_voter(cluster, third_voter, make_keys(600, 1000), put)
             else:
                 assert put_until_refused(make_keys(600, 1000), put)
-        assert cluster.run_json("locate", "key")["primary"] == primary
+        wait_until(lambda: cluster.run_json("locate", "key")["primary"] == primary, "the hand-back after any takeover")
         apply_monitor_faults(cluster, "kill")
         cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60_000)
         time.sleep(0.5)  # The node reads its injected faults periodically.
