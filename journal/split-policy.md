@@ -16,4 +16,4 @@ change stream and index server a pass over its groups.
 The limit of 500 copies needs no coupling to the balancer. After a large addition the old nodes split until they reach it, moves take copies away, and splits follow. The balancer skips only the groups
 of the current epoch's splits.
 
-**Off by default** (`kDefaultAutoSplit`) until fault campaigns with splits pass on real processes. The setting is written to a new file only if it differs from the default, since release 0.2.0 refuses unknown settings.
+It was off by default (`kDefaultAutoSplit`) until an independent fault campaign with splits on real processes had found no lost write and no wrong answer. The setting is written to a new file only if it differs from the default, since release 0.2.0 refuses unknown settings.

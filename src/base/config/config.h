@@ -13,9 +13,8 @@ namespace kaskade {
 
 using SecretKey = std::array<uint8_t, 32>;
 
-// Automatic splits let a cluster grow beyond its initial group count without an operator. They are off by default until
-// fault campaigns with splits have passed on real processes (journal/split-policy.md).
-inline constexpr bool kDefaultAutoSplit = false;
+// Automatic splits let a cluster grow beyond its initial group count without an operator (journal/split-policy.md).
+inline constexpr bool kDefaultAutoSplit = true;
 
 // The contents of kaskade.toml, which every process of a cluster and its clients share. Paths in the file are relative
 // to the file; here they are absolute.
