@@ -10,7 +10,7 @@ The target for each is a write stall p99 of 50 ms and twice the control, with no
 | A rack returns after its eviction | 33 ms: a write, and the sync of the swap's epoch | 281, on 1,500 nodes | 145 and 274 on 1,000 nodes; 37 on 60 |
 | A node returns wiped, beside clips | The control | 54 to 317 | 39 for the probes, control 35, with 98 MB to copy |
 | A node crashes twice while a rack restarts | The rest of a boot, for groups that have both | 1,700 once | Not reproduced |
-| A silent node in a group with 2 voters | 170 ms; see below | 382 to 404 | 274 to 277, from 429 |
+| A silent node in a group with 2 voters | 170 ms; see below | 382 to 404 | 274 to 294, from 429 |
 
 The runs on 1,000 nodes had a quiet machine, and are one of each workload before and one with the [tolerance](noisy-hosts.md) that was removed later. The others shared one, at a high priority.
 
@@ -46,6 +46,13 @@ The same faults on 12 to 60 nodes are near their floors, and at 1,000 nodes the 
 ## Through S3
 
 `stall-peak` on 60 nodes with 4,000 requests a second, one run on the shared machine, against a target of 75 ms. The controls gave 27 and 31 ms, `ignore-peers` 64, the stops 30 and 40, their returns 29 and 35, the double crash 31, and the return after an eviction 35.
+
+## The last runs
+
+They used commit c548d7e on a machine whose host withheld 60 to 1,154 CPU-seconds from each large run, and are void. `stall-peak` failed 3.1 million requests with the most withheld, and at 80% of saturation (271,000 a second) its controls were 480 and 696 ms. So
+**no fault is confirmed at the peak's load or at 80%**. On 1,000 nodes the controls were 145 ms, and the rolling restart had 3,712 false takeovers.
+
+`stall-evicted-rack` had 59 false down marks and stalls of 2.2 s there. An eviction leaves thousands of rows with two voters until their stand-ins vote, so most nodes had the timeout of 50 ms. It now applies only while two racks are up, where that state lasts. The run was not repeated.
 
 ## A simulator seed
 

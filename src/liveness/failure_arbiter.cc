@@ -358,7 +358,9 @@ class FailureArbiterImpl final : public FailureArbiter {
              witness_count;
     };
     Duration timeout = is_refusing || state.is_mark_needed ? options_.short_failure_timeout : options_.failure_timeout;
-    if (state.is_in_pair) timeout = std::min(timeout, options_.pair_failure_timeout);
+    // With more racks, stand-ins soon end that state, and their catch-up is load that could cause false marks.
+    if (state.is_in_pair && required_witness_count_ < kWitnessCount)
+      timeout = std::min(timeout, options_.pair_failure_timeout);
     if (is_refusing && state.is_mark_needed) timeout = {};
     const Verdict verdict = is_refusing ? Verdict::kCrashed : Verdict::kSilent;
     if (has_lasted(timeout, required_witness_count_)) {

@@ -76,7 +76,7 @@ TEST_P(LivenessTest, SilenceOfOneOfTwoVotersHasTheShortTimeout) {
   cluster_.AddTwoVoterGroups();
   cluster_.GetNode(kVictim).suspended_until = kNever;
   SendHintsAbout(kVictim);
-  EXPECT_THAT(cluster_.RunUntilMarked(kVictim, false), IsBetween(100ms, 150ms));
+  EXPECT_THAT(cluster_.RunUntilMarked(kVictim, false), IsBetween(250ms, 300ms));
 }
 
 TEST_P(LivenessTest, ResetsOfLiveNodeAtDifferentTimesAreNoCrash) {
@@ -240,6 +240,19 @@ TEST(IdleNodeTest, EveryNodeThatCannotReceiveIsDetected) {
     cluster.is_reachable = [](PeerId, PeerId) { return true; };
     cluster.RunUntilMarked(node, true);
   }
+}
+
+TEST(TwoRacksTest, SilenceOfOneOfTwoVotersHasTheShortestTimeout) {
+  LivenessTestCluster cluster(3, 3);
+  cluster.AddTwoVoterGroups();
+  const NodeId survivor = (kVictim + 1) % 3;
+  const NodeId crashed_node = (kVictim + 2) % 3;
+  cluster.Crash(crashed_node);
+  cluster.RunUntilMarked(crashed_node, false);
+  cluster.RunFor(1s);
+  cluster.GetNode(kVictim).suspended_until = kNever;
+  cluster.SendHint(survivor, kVictim);
+  EXPECT_THAT(cluster.RunUntilMarked(kVictim, false), IsBetween(100ms, 150ms));
 }
 
 TEST(RepeatedPauseTest, ResumedNodesDoNotExtendTimeoutsOfOthers) {
