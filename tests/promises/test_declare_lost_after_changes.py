@@ -45,6 +45,27 @@ def test_declare_lost_refuses_a_plan_from_before_the_group_served_again(start_cl
     assert_promise(value == (b"new" if has_served else b"old"), (value, command.returncode, output, error))
 
 
+def test_declare_lost_refuses_a_plan_from_before_a_named_node_was_up(start_cluster):
+    """One node returns and fails again while the survivor stays the primary, so the group's row does not change."""
+    cluster = start_cluster(nodes=7, racks=7, groups=1)
+    cluster.put_object("clip", b"old")
+    cluster.wait_until_clean()
+    cluster.run("maintenance", "on")
+    *named_nodes, _ = cluster.run_json("locate", "clip")["voters"]
+    pause_nodes(cluster, *named_nodes)
+    selectors = [f"node:{node}" for node in named_nodes]
+    returning_node = named_nodes[1]
+    with cluster.start_command("declare-lost", *selectors, stdin=PIPE, stdout=PIPE, stderr=PIPE, bufsize=0) as command:
+        assert b"1 groups cannot recover" in command.stderr.readline()
+        send_signal(cluster, signal.SIGCONT, returning_node)
+        cluster.wait_for_node(returning_node, up=True)
+        pause_nodes(cluster, returning_node)
+        _, error = command.communicate(b"lose data\n")
+    send_signal(cluster, signal.SIGCONT, *named_nodes)
+    assert command.returncode != 0 and f"node {returning_node} has been up".encode() in error, error
+    assert cluster.get_object("clip") == b"old"
+
+
 @pytest.mark.parametrize("has_silent_node", [False, True])
 def test_declare_lost_reports_no_outdated_assessment(start_cluster, has_silent_node):
     """No node is left to report the others, so the command reads a map in which all have their former stores."""
