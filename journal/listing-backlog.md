@@ -32,6 +32,9 @@ A page starts again if all its pending work is direct listings that have been qu
 
 With 1,000 groups and 100 listings a second, the longest listing took 0.8 s before and 2.3 s after, in one run each. Seed 1102 still fails with one core: 979 listings timed out, against 1,795.
 
+With two or three cores for each cluster, 26 of 26 rounds of 8 episodes passed: the six S3 seeds that had failed, and 20 new ones (2001 to 2009, 2101 to 2107, 2201 to 2204), of which 7 use S3.
+`test_split_campaign_round_passes[4]` passed too. Each ran once.
+
 ## Wrong guesses
 
 - A storm of retries: the gateway refused 3,700 attempts for 6,154 listings, and two thirds of those had sent nothing from their queue.
