@@ -4,10 +4,12 @@ import base64
 import contextlib
 import http.client
 import http.server
+import json
 import re
 import shutil
 import signal
 import ssl
+import subprocess
 import threading
 import time
 
@@ -99,10 +101,13 @@ class RestorableDeployment(FirewalledDeployment):
         self.restore_etcd()
         self.signal_processes(signal.SIGCONT, *self.stale_monitors)
 
+    def heal_links(self):
+        self.network.load_firewall_rules("flush ruleset\n")
+
     def assert_replaced_value_is_not_served(self):
         """Then heals all links and starts the servers that saw the change, which must serve their write."""
         assert_no_stale_read(self, timeout_s=25)
-        self.network.load_firewall_rules("flush ruleset\n")
+        self.heal_links()
         for name in self.lost_servers:
             index = int(name.rpartition("-")[2])
             if name not in self.processes:
@@ -159,6 +164,7 @@ class DeploymentWithIsolableEtcdMember(RestorableDeployment, DeploymentWithThree
         self.etcd_names = ["etcd-0", "etcd-1"]
         self.etcd_url = ",".join(map(self.get_client_url, range(3)))
         self.group_ids["etcd-2"] = max(self.group_ids.values()) + 1
+        self.isolated_term = 0  # The Raft term of member 2 after its isolation, if it keeps running.
 
     def start_etcd(self):
         for member in range(3 if "etcd-2" not in self.processes else 2):
@@ -176,6 +182,35 @@ class DeploymentWithIsolableEtcdMember(RestorableDeployment, DeploymentWithThree
             f"add rule inet etcd client meta skgid {self.group_ids[MONITORS[2]]} tcp dport {{ 9379, 9389 }} drop\n"
         )
 
+    def run_etcdctl_on_member(self, member, arguments):
+        url = self.get_client_url(member)
+        return self.run_tool(f"etcdctl --endpoints={url} --cacert=ca.pem --cert=tls.pem --key=tls.key {arguments}")
+
+    def get_member_status(self, member):
+        return json.loads(self.run_etcdctl_on_member(member, "endpoint status -w json").stdout)[0]["Status"]
+
+    def heal_links(self):
+        """First raises the Raft term of the restored members above `isolated_term`.
+
+        After elections between the copy and the isolation, member 2 could otherwise become the leader with a log
+        that ends before their commit index, and etcd would commit nothing.
+        """
+
+        def raise_term():
+            statuses = [self.get_member_status(member) for member in range(2)]
+            member_ids = [status["header"]["member_id"] for status in statuses]
+            if statuses[0].get("leader") not in member_ids:
+                return False
+            if statuses[0]["raftTerm"] > self.isolated_term:
+                return True
+            leader = member_ids.index(statuses[0]["leader"])
+            with contextlib.suppress(subprocess.CalledProcessError):  # An election has changed the leader.
+                self.run_etcdctl_on_member(leader, f"move-leader {member_ids[1 - leader]:x}")
+            return False
+
+        wait_until(raise_term, f"the restored members of etcd have a leader in a term above {self.isolated_term}")
+        super().heal_links()
+
 
 @pytest.mark.parametrize("keeps_member", [False, True])
 def test_a_restore_beside_an_isolated_etcd_member_loses_no_write(network, keeps_member):
@@ -190,6 +225,8 @@ def test_a_restore_beside_an_isolated_etcd_member_loses_no_write(network, keeps_
         time.sleep(2 * OUTAGE_TIME_S)
         deployment.restore_etcd()
         network.load_firewall_rules("flush chain inet etcd client\n")
+        if keeps_member:
+            deployment.isolated_term = deployment.get_member_status(2)["raftTerm"]
         deployment.assert_replaced_value_is_not_served()
 
 

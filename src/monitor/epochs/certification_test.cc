@@ -261,6 +261,33 @@ TEST_F(ForkTest, ReturningNodeIsToldThatItHasDivergedAndBecomesAWitness) {
   EXPECT_EQ(GetRate(), 2);
 }
 
+TEST_F(ForkTest, AbandonedWitnessFileIsOverwrittenDuringFrequentEpochs) {
+  cluster_.StartNode(2);
+  // The other witnesses certify each epoch before node 2 replies, and the leader is never idle for a retry interval.
+  for (uint64_t rate = 3; rate < 13; ++rate) {
+    ASSERT_EQ(cluster_.CallMonitorOnce({{"command", "throttle"}, {"bytes_per_s", rate}}, 100ms).code, StatusCode::kOk);
+  }
+  RestartSite({0, 1, 2});
+  EXPECT_TRUE(SetRate(13));
+}
+
+TEST_F(ForkTest, TransferThatACrashHasLostIsRepeatedBeforeItsTimeout) {
+  ScriptedNode& node = cluster_.nodes[2];
+  const WitnessImage image = CopyWitnessFile(2);
+  const auto is_overwritten = [&] { return node.acceptor->GetStatus().epoch != abandoned_store_.head; };
+  cluster_.StartNode(2);
+  cluster_.is_reachable = [&](PeerId from, PeerId) { return from != MakeNodePeer(2) || !is_overwritten(); };
+  for (int step = 0; step < 200 && !is_overwritten(); ++step) cluster_.RunFor(10ms);
+  ASSERT_TRUE(is_overwritten());
+  cluster_.KillNode(2);
+  node.ReplaceWitnessFile(image);
+  cluster_.is_reachable = [](PeerId, PeerId) { return true; };
+  cluster_.StartNode(2);
+  ASSERT_FALSE(is_overwritten());
+  cluster_.RunFor(cluster_.options.witness_timeout / 2);
+  EXPECT_TRUE(is_overwritten());
+}
+
 TEST_F(ForkTest, OverrideContinuesTheHistoryThatMoreWitnessesHold) {
   cluster_.store = abandoned_store_;
   RestartSite({0, 1, 2});

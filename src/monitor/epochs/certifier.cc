@@ -55,7 +55,10 @@ void Certifier::HandleRequest(PeerId sender, WitnessRequest request) {
 }
 
 void Certifier::HandleReply(PeerId sender, const WitnessReply& reply) {
-  if (reply.kind < kStore || reply.base_epoch != state_.map.epoch) return;
+  if (reply.kind < kStore) return;
+  // A late reply counts here too: while the file holds an abandoned epoch, it is missing from every restart quorum.
+  if (claims_.IsAbandoned(reply.status.epoch)) return SendMissingRecords(sender, reply.status.epoch);
+  if (reply.base_epoch != state_.map.epoch) return;
   if (reply.status.epoch != reply.base_epoch) return SendMissingRecords(sender, reply.status.epoch);
   next_transfer_times_.erase(sender);
   if (!IsWaiting() || reply.ballot != ballot_ || reply.kind != (IsProposing() ? kAccept : kPrepare)) return;
@@ -64,6 +67,7 @@ void Certifier::HandleReply(PeerId sender, const WitnessReply& reply) {
 }
 
 void Certifier::HandleStatus(PeerId sender) {
+  next_transfer_times_.erase(sender);  // A transfer to the previous process or connection may be lost.
   if (IsWaiting() && state_.FindWitness(sender) != nullptr && !HasGranted(sender)) {
     network_.Send(sender, MakeRequest());
   }
