@@ -60,7 +60,7 @@ Most of the other sleeps wait for one of the product's timers, or space random f
 Two failures, each seen once, are not explained:
 
 - `test_overtaken_uploads_keep_their_memory_on_slow_links[0]`, a long case, hit its client's timeout of 120 s. In 4 runs each it took 57 to 121 s, and 50 to 85 s with 34df209,
-  although its 3 MiB need 25 s on one such link. The timeout is unchanged.
+  although its 3 MiB need 25 s on one such link. The timeout is unchanged. The cause was [found later](bugs/repeated-chunks-on-slow-links.md).
 - In `test_declare_lost_omits_a_refused_put_of_a_released_member`, a follower that was killed a second after its first boot returned without the proof of its disk. I suspect the
   monitors' boot history, which witnesses have since replaced. It did not recur in 84 runs before that change.
 

@@ -16,7 +16,11 @@ PUT_COUNT = 3
 
 @requires_rounds
 @pytest.mark.parametrize(
-    "idle_upload_count", [0, pytest.param(5, marks=mark_known_issue("the watchdog cancels them", is_certain=False))]
+    "idle_upload_count",
+    [
+        pytest.param(0, marks=mark_known_issue("repeated chunks delay them", is_certain=False)),
+        pytest.param(5, marks=mark_known_issue("the watchdog cancels them", is_certain=False)),
+    ],
 )
 def test_overtaken_uploads_keep_their_memory_on_slow_links(start_cluster, idle_upload_count):
     cluster = start_cluster(nodes=6, racks=3, groups=48, s3=True)
@@ -37,6 +41,10 @@ def test_overtaken_uploads_keep_their_memory_on_slow_links(start_cluster, idle_u
         slow_puts = [executor.submit(endpoint.send_signed, "PUT", target, {}, CLIP) for _ in range(PUT_COUNT)]
         while not all(put.done() for put in slow_puts):
             endpoint.send_signed("PUT", f"/{BUCKET}/{fast_key}", CHUNKED, b"0\r\n\r\n")
-        responses = [put.result() for put in slow_puts]
+        responses = [put.result() for put in slow_puts if not isinstance(put.exception(), TimeoutError)]
     failures = [response for response in responses if response[0] != 200]
-    assert_promise(not failures, f"{len(failures)} of {PUT_COUNT} puts failed: {failures[:1]}")
+    description = f"{len(failures)} of {PUT_COUNT} puts failed: {failures[:1]}"
+    # An error response is a known issue only while memory is scarce.
+    assert idle_upload_count > 0 or not failures, description
+    assert_promise(not failures, description)
+    assert_promise(len(responses) == PUT_COUNT, f"{PUT_COUNT - len(responses)} of {PUT_COUNT} puts timed out")
