@@ -68,9 +68,22 @@ In the runs from 12 to 600 nodes on 32 cores, the p99 followed the rate of row c
 
 The generator itself lagged by 100 ms in the slow phases, and there were 2,000 to 2,900 false takeovers, so the one machine was saturated; I did not profile by what.
 The monitor now starts 100 optional moves in each step, which should give about 700 rows a second. In the simulation that moved 0.99 to 1.02 times the minimum, took at most 13 ms for a step, and lowered the peers at 320 nodes from 81 to 53.
-It was not run on 600 nodes again. Moves of real groups take minutes, so the limit does not slow them.
+Moves of real groups take minutes, so the limit does not slow them.
 
-Reads will probably still miss 1.25 times. My unverified explanation is that a client's first request after a change of a row takes another round trip, so the p99 rises once rows change at over 1% of the request rate.
+`workloads/growth.json` then ran once with the limit, at 8b8b1130, with `--clean-timeout-s 25`. The two runs without it used a workload half as long. All three are void, the last by a generator lag of 10.4 ms at p99.
+
+| Step | Time of the moves, s: without; with the limit | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| 12 to 36 | 20, 20; 15 | 5.2, 5.1; 5.5 | 21, 21; 22 |
+| 36 to 108 | 35, 34; 45 | 9.9, 8.6; 7.0 | 28, 26; 23 |
+| 108 to 300 | 43, 47; 111 | 205, 133; 32 | 213, 140; 47 |
+| 300 to 600 | 61, 60; unknown | 375, 260; 50 | 375, 260; 60 |
+
+The limit lowered the p99 of the last two steps 3 to 7.5 times, but not to the 4–6 and 19–22 ms that the first table suggested. False takeovers did not fall: 2,439, with no false down mark. The host withheld at most 12 CPU-seconds.
+The cluster was **not clean** 210 s after the last addition, when the shortened timeout expired, so the run does not show that this step ends. Its moved bytes and the fills describe the assigned targets.
+In all, 1.001 times the minimum moved, with no violation and no failed request. The write stall p99 was 33 ms for the killed node and 43 ms for the rack's power loss.
+
+Reads still miss 1.25 times in every step. My unverified explanation is that a client's first request after a change of a row takes another round trip, so the p99 rises once rows change at over 1% of the request rate.
 
 ## An empty cluster
 
