@@ -134,6 +134,8 @@ def test_old_servers_are_refused_at_version_2_and_old_clients_at_version_3(selec
         wait_until(lambda: f"node 5 {refusal}" in deployment.read_log("node-5"), "the resumed node logs the cause")
         assert not deployment.get_node_status(5)["up"]
         deployment.stop_processes("node-5", MONITORS[0], signal_number=signal.SIGKILL)
+        # If the backup has the new format already, the old monitor refuses that file and never connects.
+        (deployment.directory / "monitor-0.map").unlink()
         select_release("old")
         deployment.start_node(5)
         deployment.start_monitor(0)
