@@ -2,7 +2,7 @@
 
 ## Problem
 
-The model and the simulator cover [rule E](../docs/protocol.md#e-one-map-history) with an ideal store and an ideal operator. They do not run etcd, the witness file, the map backups, release 0.2.0 or
+The model and the simulator cover [rule E](../docs/disaster-recovery.md#e-one-map-history) with an ideal store and an ideal operator. They do not run etcd, the witness file, the map backups, release 0.2.0 or
 the command line. So someone who wrote none of [the witnesses](map-witnesses.md) or [the quarantine](quarantine.md) read that code, and then attacked it on real processes. The machine was loaded, so times are rough.
 
 ## What was tried

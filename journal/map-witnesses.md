@@ -18,7 +18,7 @@ monitors' backups and one holder of a write return to an earlier time while the 
 | Witnesses that accept once, without ballots | Rejected: a restore can split the vote permanently (mutant `accept_only_once`) |
 | Witnesses without etcd | Rejected: restored witnesses alone could fork the map (mutant `skip_etcd`) |
 | 24 of 31 witnesses after a restart | Rejected: one absent rack of three stops it |
-| **Paxos among up to 30 durable witnesses, after etcd's compare-and-swap** | Chosen ([rule E](../docs/protocol.md#e-one-map-history), `spec/history`). A fork now needs a restore of etcd *and* of more than f witnesses. |
+| **Paxos among up to 30 durable witnesses, after etcd's compare-and-swap** | Chosen ([rule E](../docs/disaster-recovery.md#e-one-map-history), `spec/history`). A fork now needs a restore of etcd *and* of more than f witnesses. |
 
 The price is availability of epochs: none while half of the witnesses are down, and after a restart of the whole site a cluster of three needs all three nodes, or an operator. Two restarted
 nodes of three cannot be told from the undetectable case.
