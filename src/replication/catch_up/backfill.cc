@@ -95,10 +95,16 @@ bool Backfill::IsUsable(const CatchUpReply& page) const {
   const LogPosition applied = page.snapshot.applied;
   if (KASKADE_PLANTED_BUG("backfill_from_any_source")) return true;
   if (page.after_index > state.cursor || page.snapshot.results.empty() ||
-      page.snapshot.results.front().position.index < std::max(state.start.index, log.purge_horizon()))
+      page.snapshot.results.back().position.index < std::max(state.start.index, log.purge_horizon()))
     return false;
-  return applied.term == log.last().term || applied == state.start || log.Contains(applied) ||
-         FindRequestInHistory({.results = log.ListTermEnds()}, applied) == RequestPresence::kPresent;
+  if (applied.term == log.last().term || applied == state.start || log.Contains(applied)) return true;
+  const GroupSnapshot history{.results = log.ListTermEnds()};
+  if (FindRequestInHistory(history, applied) == RequestPresence::kPresent) return true;
+  // Term ends prove no position of a no-op. But the source has the same records if it has applied the same requests.
+  const auto next = std::ranges::upper_bound(history.results, applied, {}, &RequestResult::position);
+  return applied == page.snapshot.results.back().position && applied.term >= state.start.term &&
+         next != history.results.begin() && std::prev(next)->position == page.snapshot.results.front().position &&
+         !KASKADE_PLANTED_BUG("backfill_needs_applied_request");
 }
 
 void Backfill::ChooseSource() {

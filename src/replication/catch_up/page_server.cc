@@ -51,9 +51,13 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   reply.snapshot = replica.log.MakeSnapshot(reply.is_last && !is_backfill);
   if (reply.is_last || is_backfill) SendTimeFloor(replica, request.header.sender, reply);
   if (is_backfill) {
-    // A record past the applied index has replaced one that the page omits, so the receiver must reach it too.
-    reply.snapshot.results = {{.position = reply.snapshot.applied}};
     if (reply.snapshot.applied.index == 0) return std::nullopt;
+    // The results are the source's last request, unless that is its applied position, and then that position.
+    const std::vector<RequestResult> term_ends = replica.log.ListTermEnds();
+    if (!term_ends.empty() && term_ends.back().position.index < reply.snapshot.applied.index)
+      reply.snapshot.results = {term_ends.back()};
+    reply.snapshot.results.push_back({.position = reply.snapshot.applied});
+    // A record past the applied index has replaced one that the page omits, so the receiver must reach it too.
     const std::optional<ObjectRecord> copied_record = FindCopiedRecord(replica);
     if (copied_record && !KASKADE_PLANTED_BUG("backfill_from_unfinished_copy"))
       reply.snapshot.applied = copied_record->position;
@@ -110,12 +114,12 @@ void ServeRefill(Replica& replica, const RefillRequest& request) {
   std::vector<ObjectReference> objects;
   objects.reserve(page->records.size());
   for (const ObjectRecord& record : page->records) objects.push_back({record.key, record.position});
-  replica.context.store.ReadPackedPayloads(replica.group, std::move(objects),
-                                           [&host = replica.context.host, receiver = request.page.header.sender.node,
-                                            page = *std::move(page)](PackedPayloads payloads) mutable {
-                                             host.SendToNode(receiver,
-                                                             RefillReply{std::move(page), std::move(payloads)});
-                                           });
+  replica.context.store.ReadPackedPayloads(
+      replica.group, std::move(objects),
+      [&host = replica.context.host, receiver = request.page.header.sender.node,
+       page = *std::move(page)](PackedPayloads payloads) mutable {
+        host.SendToNode(receiver, RefillReply{std::move(page), std::move(payloads)});
+      });
 }
 
 }  // namespace kaskade

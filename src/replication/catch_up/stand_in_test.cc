@@ -46,6 +46,15 @@ class LogOnlyTest : public testing::Test {
     });
   }
 
+  // Restarts `node` with a damaged copy that has no record.
+  void DestroyCopy(NodeId node) {
+    cluster_.Crash(node);
+    MemoryImage image;
+    image.groups[0].snapshot = {.applied = {cluster_.row().term.value(), 1}, .lineage = kDamagedLineage};
+    cluster_.RollBack(node, std::move(image));
+    cluster_.Restart(node);
+  }
+
   LogIndex GetPurgeHorizon(NodeId node) {
     return cluster_.GetStore(node).GetImage().FindGroup(0)->snapshot.purge_horizon;
   }
@@ -176,11 +185,7 @@ TEST_F(LogOnlyTest, DamagedPrimaryCopiesFromTheWholeVoterAlthoughThatLags) {
   cluster_.RunFor(100ms);
   BlockBackfill(/*lagging_node=*/0);
   Put(cluster_, "new", "value");
-  cluster_.Crash(1);
-  MemoryImage image;
-  image.groups[0].snapshot = {.applied = {cluster_.row().term.value(), 1}, .lineage = kDamagedLineage};
-  cluster_.RollBack(1, std::move(image));
-  cluster_.Restart(1);
+  DestroyCopy(1);
   BlockBackfill();
   cluster_.Appoint(1);
   cluster_.RunFor(3s);
@@ -189,14 +194,64 @@ TEST_F(LogOnlyTest, DamagedPrimaryCopiesFromTheWholeVoterAlthoughThatLags) {
   EXPECT_TRUE(IsLogOnly());
 }
 
+TEST_F(LogOnlyTest, DamagedPrimaryChangesToAWholeVoterThatReportsLate) {
+  cluster_.Appoint(1);
+  cluster_.RunFor(100ms);
+  BlockBackfill(/*lagging_node=*/0);
+  Put(cluster_, "new", "value");
+  DestroyCopy(1);
+  cluster_.Crash(0);
+  cluster_.Appoint(1);
+  cluster_.RunFor(1s);
+  // Node 1 gets the report of node 0 before the map of its boot.
+  cluster_.HoldMaps(1);
+  cluster_.Restart(0);
+  BlockBackfill();
+  cluster_.RunFor(100ms);
+  cluster_.ReleaseMaps(1);
+  cluster_.RunFor(3s);
+  EXPECT_EQ(CountObjects(1), kKeyCount);
+  EXPECT_EQ(cluster_.Read(1, "new"), "value");
+}
+
+// The only whole copy has applied no-ops after the last request of their term, and node 3 has trimmed them.
+class NoopSourceTest : public LogOnlyTest {
+ protected:
+  NoopSourceTest() {
+    BlockBackfill();
+    cluster_.Appoint(1);
+    cluster_.RunFor(5s);
+    cluster_.GetStore(1).CompleteSync(cluster_.GetStore(1).RequestSync());
+    cluster_.Crash(1);
+    cluster_.Appoint(0);
+    cluster_.RunFor(100ms);
+    Put(cluster_, "new", "value");
+    cluster_.RunFor(5s);
+    cluster_.Crash(0);
+    cluster_.Restart(1);
+    cluster_.Appoint(3);
+    cluster_.SetFilter({});
+  }
+};
+
+TEST_F(NoopSourceTest, CompletesTheBackfill) {
+  cluster_.RunFor(5s);
+  EXPECT_EQ(CountObjects(3), kKeyCount);
+  EXPECT_EQ(cluster_.Read(3, "new"), "value");
+}
+
+TEST_F(NoopSourceTest, IsRefusedIfItsLastRequestDiffers) {
+  cluster_.SetEditor([](Message& message) {
+    if (auto* page = std::get_if<CatchUpReply>(&message)) ++page->snapshot.results.at(0).position.index;
+  });
+  cluster_.RunFor(5s);
+  EXPECT_LE(CountObjects(3), 3);
+}
+
 TEST_F(LogOnlyTest, IsNoSourceOfARebuild) {
   BlockBackfill();
   cluster_.Crash(0);
-  cluster_.Crash(1);
-  MemoryImage image;
-  image.groups[0].snapshot = {.applied = {cluster_.row().term.value(), 1}, .lineage = kDamagedLineage};
-  cluster_.RollBack(1, std::move(image));
-  cluster_.Restart(1);
+  DestroyCopy(1);
   cluster_.CommitEpoch([](ClusterMap& map) { ++map.nodes[0].generation; });
   cluster_.Appoint(1);
   cluster_.RunFor(12s);
@@ -272,7 +327,8 @@ TEST_F(LogOnlyTest, TakesThePurgeHorizonOfItsSource) {
 
 TEST_F(LogOnlyTest, RefusesThePagesOfASourceThatHasNotAppliedItsStart) {
   cluster_.SetEditor([](Message& message) {
-    if (auto* page = std::get_if<CatchUpReply>(&message)) page->snapshot.results.at(0).position.index = kKeyCount;
+    if (auto* page = std::get_if<CatchUpReply>(&message))
+      page->snapshot.results = {{.position = {page->snapshot.applied.term, kKeyCount}}};
   });
   cluster_.RunFor(12s);
   EXPECT_LE(CountObjects(3), 3);

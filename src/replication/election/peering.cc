@@ -110,7 +110,12 @@ bool Peering::AdoptLog() {
   GroupLog& log = replica_.log;
   DropSilentSource();
   if (catch_up_) {
-    if (!catch_up_->IsDone() && replica_.IsRunning(catch_up_->source(), catch_up_->source_incarnation())) {
+    // A whole voter may report, or come up in the map, after a log-only one was chosen, whose pages are useless.
+    const Report* report = FindReport(catch_up_->source());
+    const bool needs_whole_source =
+        report != nullptr && FindWholeSource(*report) != nullptr && !KASKADE_PLANTED_BUG("keep_log_only_source");
+    if (!catch_up_->IsDone() && !needs_whole_source &&
+        replica_.IsRunning(catch_up_->source(), catch_up_->source_incarnation())) {
       if (StartRound()) RequestFromSource(catch_up_->source_incarnation(), std::nullopt, /*with_row=*/true);
       return false;
     }
