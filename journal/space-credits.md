@@ -58,7 +58,7 @@ Truncated entries were dropped whenever tombstones were purged early. After a fo
 An inline one needs no credit, since its truncation makes as much garbage. A blob that cannot be copied yet is not released. The first version then kept a salvaged, full node from voting,
 because it waited to copy the blob of a put whose retry had been committed. Such a version is now recognized by its blob ID.
 
-A release that another member requests still deletes such a blob before its copy. That member must hold the same blob without the entry.
+A release that another member requests [spares it too](bugs/release-deletes-quarantined-blob.md).
 
 ## Simulation
 

@@ -117,7 +117,9 @@ class Store {
   // if the entry has a request ID, and replaces the record of each of its keys unless that has a higher or equal index.
   // A put is missing if it lacks its inline payload or if its blob is not complete here. A refusal deletes the blob
   // staged under its request ID, unless a record uses it; so does a put that replaces no record.
-  virtual void ApplyEntry(GroupId group, const LogEntry& entry) = 0;
+  void ApplyEntry(GroupId group, const LogEntry& entry) { ApplyTailEntry(group, entry, /*keeps_blob=*/false); }
+  // Like ApplyEntry, but with `keeps_blob`, which only a refusal may have, its blob stays as an unused one.
+  virtual void ApplyTailEntry(GroupId group, const LogEntry& entry, bool keeps_blob) = 0;
 
   // Sets the record of `record.key`, which was committed elsewhere. Does nothing if the key's record has the same
   // position, or a higher index unless `replace_newer`. A put becomes missing unless its blob is complete here or its

@@ -17,7 +17,7 @@ void MemoryGroup::AppendEntry(const LogEntry& entry) {
   tail.push_back(entry);
 }
 
-void MemoryGroup::ApplyEntry(const LogEntry& entry, bool missing, uint64_t location) {
+void MemoryGroup::ApplyEntry(const LogEntry& entry, bool missing, bool keeps_blob, uint64_t location) {
   KASKADE_CHECK(!tail.empty() && tail.front().record == entry.record &&
                 std::ranges::equal(tail.front().GetSideRecords(), entry.GetSideRecords()));
   const ObjectRecord& record = entry.record;
@@ -25,7 +25,7 @@ void MemoryGroup::ApplyEntry(const LogEntry& entry, bool missing, uint64_t locat
   if (entry.request != RequestId()) {
     snapshot.results.push_back({record.position, entry.request, entry.issued_unix_us, entry.result});
   }
-  if (record.kind == EntryKind::kRefusal) DeleteBlobIfUnused(entry.request);
+  if (record.kind == EntryKind::kRefusal && !keeps_blob) DeleteBlobIfUnused(entry.request);
   tail.front().VisitChanges([&](const ObjectRecord& change) {
     const MemoryObject* current = FindObject(change.key);
     if (current != nullptr && current->stored.record.position.index >= entry.index()) {

@@ -29,7 +29,7 @@ struct MemoryGroup {
   std::map<RequestId, MemoryPayload> blobs;  // Complete ones.
 
   void AppendEntry(const LogEntry& entry);
-  void ApplyEntry(const LogEntry& entry, bool missing, uint64_t location);
+  void ApplyEntry(const LogEntry& entry, bool missing, bool keeps_blob, uint64_t location);
   // Sets the key's record, and deletes the blob of the record that it replaces.
   void SetObject(MemoryObject object);
   void EraseObject(std::string_view key);

@@ -70,7 +70,7 @@ class MemoryStore : public Store {
   std::vector<StoredGroup> TakeRecoveredGroups() override { return std::exchange(recovered_groups_, {}); }
 
   void AppendEntry(GroupId group, const LogEntry& entry) override;
-  void ApplyEntry(GroupId group, const LogEntry& entry) override;
+  void ApplyTailEntry(GroupId group, const LogEntry& entry, bool keeps_blob) override;
   void InstallObject(GroupId group, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override;
   void EraseRecord(GroupId group, std::string_view key) override;
   void ReleaseUnusedBlob(GroupId group, RequestId blob) override;

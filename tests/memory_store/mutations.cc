@@ -54,7 +54,7 @@ void MemoryStore::AppendEntry(GroupId group, const LogEntry& entry) {
   Mutate(group, [entry](MemoryGroup& state) { state.AppendEntry(entry); });
 }
 
-void MemoryStore::ApplyEntry(GroupId group, const LogEntry& entry) {
+void MemoryStore::ApplyTailEntry(GroupId group, const LogEntry& entry, bool keeps_blob) {
   const ObjectRecord& record = entry.record;
   const std::deque<LogEntry>& tail = GetGroup(group).tail;
   KASKADE_CHECK(!tail.empty());
@@ -62,10 +62,10 @@ void MemoryStore::ApplyEntry(GroupId group, const LogEntry& entry) {
       record.blob ? HasCompleteBlob(group, *record.blob) : tail.front().payload.has_value() || record.size == 0;
   const bool missing = record.kind == EntryKind::kPut && !has_payload;
   entry.VisitChanges([&](const ObjectRecord& change) { RetainPayload(group, change.key); });
-  Mutate(group, [entry, missing, location = image_.sequence + 1](MemoryGroup& state) {
-    state.ApplyEntry(entry, missing, location);
+  Mutate(group, [entry, missing, keeps_blob, location = image_.sequence + 1](MemoryGroup& state) {
+    state.ApplyEntry(entry, missing, keeps_blob, location);
   });
-  if (record.kind == EntryKind::kRefusal && GetGroup(group).FindBlobUser(entry.request) == nullptr) {
+  if (record.kind == EntryKind::kRefusal && !keeps_blob && GetGroup(group).FindBlobUser(entry.request) == nullptr) {
     incomplete_blobs_.erase({group, entry.request});
   }
 }

@@ -11,10 +11,10 @@ class ObservedStore final : public MemoryStore {
   ObservedStore(MemoryImage image, const MemoryStoreOptions& options, StoreObserver& observer, NodeId node)
       : MemoryStore(std::move(image), options), observer_(observer), node_(node) {}
 
-  void ApplyEntry(GroupId group, const LogEntry& entry) override {
+  void ApplyTailEntry(GroupId group, const LogEntry& entry, bool keeps_blob) override {
     const MemoryGroup* stored = GetImage().FindGroup(group);
     observer_.HandleApply(node_, group, stored != nullptr ? stored->snapshot.lineage : 0, entry);
-    MemoryStore::ApplyEntry(group, entry);
+    MemoryStore::ApplyTailEntry(group, entry, keeps_blob);
   }
 
   void InstallObject(GroupId group, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "store/reserved_groups.h"
 #include "support/node/scripted_blobs.h"
 #include "support/node/scripted_cluster.h"
 
@@ -160,6 +161,27 @@ TEST(BlobWriteTest, BlobWhoseReleaseAVoterHasYetToApplyIsNotWritten) {
   request.issued_unix_us = cluster.MakeDelete("key").issued_unix_us;
   EXPECT_EQ(cluster.Write(1, request).result, StatusCode::kCancelled);
   EXPECT_EQ(cluster.Read(1, "key"), "absent");
+}
+
+TEST(BlobWriteTest, ReleaseSparesABlobThatTheQuarantineHasYetToCopy) {
+  ScriptedCluster cluster({.blob_expiry = 1s});
+  const WriteRequest request = MakeBlobPut(cluster, {0, 1});
+  StageBlob(cluster, request, {0, 1});
+  cluster.SetFilter(IsOfType<Append>);
+  cluster.SendRequest(0, request);
+  cluster.RunFor(50ms);
+  cluster.Isolate(0);
+  cluster.SetFilter({});
+  cluster.Appoint(1);
+  cluster.RunFor(4s);
+  ASSERT_FALSE(cluster.GetStore(1).HasCompleteBlob(0, request.request));
+  // One append truncates the put on node 0, and commits the release that node 1 has requested.
+  cluster.Heal();
+  cluster.RunFor(5s);
+  MemoryStore& store = cluster.GetStore(0);
+  ASSERT_EQ(store.ScanByIndex(kExpiringQuarantineGroup, 0, 2).size(), 1);
+  EXPECT_EQ(store.GetMissingCount(kExpiringQuarantineGroup), 0);
+  EXPECT_FALSE(store.HasCompleteBlob(0, request.request));
 }
 
 TEST(BlobWriteTest, CopyEndsWhenItsStagedBytesAreDropped) {

@@ -89,6 +89,7 @@ void RecordInstaller::ApplyBlobRelease(const ObjectRecord& record) {
   Store& store = replica_.context.store;
   const auto blob = releasable_blobs_.find(record.key);
   if (blob == releasable_blobs_.end() || !store.HasCredit(SpaceUse::kDelete)) return;
+  if (replica_.context.quarantine.NeedsPayload(replica_.group, blob->second)) return;
   store.ReleaseUnusedBlob(replica_.group, blob->second);
   store.RequestSync();
 }

@@ -216,7 +216,11 @@ void GroupLog::CommitThrough(LogIndex index) {
   KASKADE_CHECK(index <= last().index);
   while (commit_index_ < index) {
     const LogEntry& entry = GetEntry(++commit_index_);
-    context_.store.ApplyEntry(group_, entry);
+    // Rule Q: a truncated put may have used the blob. This member has it released again once that is copied.
+    const bool keeps_blob = entry.record.kind == EntryKind::kRefusal &&
+                            context_.quarantine.NeedsPayload(group_, entry.request) &&
+                            !KASKADE_PLANTED_BUG("release_blob_before_quarantine");
+    context_.store.ApplyTailEntry(group_, entry, keeps_blob);
     if (recent_changes) recent_changes->AddEntry(entry);
     if (entry.request != RequestId{}) {
       results_.Add({entry.record.position, entry.request, entry.issued_unix_us, entry.result});

@@ -119,6 +119,7 @@ bool QuarantineArea::SecureVersion(GroupId group, const ObjectRecord& record, Qu
 }
 
 bool QuarantineArea::NeedsPayload(GroupId group, std::optional<RequestId> blob) const {
+  if (missing_records_.empty() && !has_unscanned_records_) return false;
   const std::vector<ObjectRecord> records = store_.ScanMissing(group_, secured_index_, kMaxSearchedRecordCount);
   return records.size() == kMaxSearchedRecordCount || std::ranges::any_of(records, [&](const ObjectRecord& stored) {
            const QuarantinedVersion version = LocateVersion(stored);

@@ -169,7 +169,7 @@ class JournaledStore final : public DiskStore {
     });
   }
 
-  void ApplyEntry(GroupId group_id, const LogEntry& entry) override {
+  void ApplyTailEntry(GroupId group_id, const LogEntry& entry, bool keeps_blob) override {
     const ObjectRecord& record = entry.record;
     GroupStorage* group = state_.FindGroup(group_id);
     KASKADE_CHECK(group != nullptr && !group->tail.empty() && group->tail.front().record->index == entry.index());
@@ -185,7 +185,7 @@ class JournaledStore final : public DiskStore {
         .group = group_id,
         .index = entry.index(),
         .term = record.position.term,
-        .missing = replaces && !has_payload && IsMissingWithoutPayload(group_id, record),
+        .missing = replaces ? !has_payload && IsMissingWithoutPayload(group_id, record) : keeps_blob,
         .replaces = replaces};
     uint32_t outdated_bits = 0;
     for (const ObjectRecord& side_record : std::views::reverse(entry.GetSideRecords()))

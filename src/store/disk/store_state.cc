@@ -306,7 +306,7 @@ void StoreState::ApplyFirstEntry(GroupStorage& group, const JournalOperation& op
   }
   RemoveLiveBytes(*entry.record);
   const std::optional<RequestId> blob = record.kind == EntryKind::kRefusal ? entry.request : record.blob;
-  if (!blob) return;
+  if (!blob || operation.missing) return;
   // Only SetRecord releases a kept blob.
   const auto released = released_blobs.find({group.blob_instance, *blob});
   if (released != released_blobs.end() && released->second.is_kept) return;

@@ -52,7 +52,7 @@ struct JournalOperation {
   uint64_t blob_size = 0;
   uint32_t root_count = 0;  // Of the GroupTree of a fork.
   StatusCode result = StatusCode::kOk;
-  bool missing = false;   // An entry without its inline payload, or a missing record.
+  bool missing = false;   // An entry without its inline payload, a missing record, or a refusal that keeps its blob.
   bool replaces = false;  // Whether an applied entry becomes its key's record.
   uint32_t payload_size = 0;
   uint32_t payload_crc32c = 0;  // Of a survivor: the checksum in its record, not one of the copied bytes.

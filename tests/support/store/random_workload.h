@@ -423,7 +423,9 @@ class RandomWorkload {
   }
 
   void Apply(GroupId group, const MemoryGroup& state) {
-    if (!state.tail.empty()) Call(&Store::ApplyEntry, group, LogEntry(state.tail.front()));
+    if (state.tail.empty()) return;
+    const LogEntry entry = state.tail.front();
+    Call(&Store::ApplyTailEntry, group, entry, entry.record.kind == EntryKind::kRefusal && entry.index() % 4 == 0);
   }
 
   void Install(GroupId group) {
