@@ -208,6 +208,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
     }
     std::vector<PeerId> other_monitors;  // All but the one that has refused the last attempt.
     const uint64_t tag = TakeTag();
+    TimePoint plan_age_time = ReadSystemClock().now;
     Status error;
     Status unknown_outcome;
     do {
@@ -223,6 +224,10 @@ class AdminClientImpl final : public AdminClient, private Actor {
       }
       const Duration lifetime = std::max(deadline - ReadSystemClock().now, kMinAttemptLifetime);
       request["deadline_us"] = health->value("clock_us", uint64_t{0}) + ToMicroseconds(lifetime);
+      if (const auto plan_age = request.find(kPlanAgeField); plan_age != request.end()) {
+        const TimePoint previous_time = std::exchange(plan_age_time, ReadSystemClock().now);
+        *plan_age = plan_age->get<uint64_t>() + ToMicroseconds(plan_age_time - previous_time);
+      }
       Result<nlohmann::json> result =
           SendAttempt(health->value("leader_index", 0U), MakeRequest(tag, request), lifetime + kCommitTimeout);
       if (result.ok()) return result;

@@ -247,7 +247,7 @@ Status AssessPayloads(AdminClient& client, const std::map<GroupId, Copies>& grou
 
 Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
                                   Duration timeout) {
-  LossAssessment assessment{.epoch = map.epoch};
+  LossAssessment assessment{.epoch = map.epoch, .start_time = ReadSystemClock().now};
   ClusterMap remaining{.nodes = map.nodes};
   for (const NodeId node : lost_nodes) {
     if (map.GetNode(node).up) return MakeError(StatusCode::kConditionFailed, "node {} is up, so it is not lost", node);

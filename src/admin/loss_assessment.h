@@ -28,7 +28,8 @@ struct IncompleteGroup {
 };
 
 struct LossAssessment {
-  Epoch epoch = 0;  // Of the map on which it is based.
+  Epoch epoch = 0;       // Of the map on which it is based.
+  TimePoint start_time;  // Of its first inspection.
   std::vector<Member> lost_members;
   std::vector<LostGroup> groups;
   std::vector<IncompleteGroup> incomplete_groups;

@@ -1,9 +1,7 @@
 #include <fmt/ranges.h>
 
-#include <condition_variable>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <ranges>
 #include <thread>
 
@@ -29,60 +27,6 @@ struct LossOptions {
   std::vector<std::string> selectors;
   bool is_dry_run = false;
   bool is_confirmed = false;
-};
-
-// Follows every epoch while the operator reviews a plan. If the lost nodes return and fail again, their groups may have
-// served in between, and the later map need not show it: neither an up mark nor a ballot (rule T) changes a row.
-class LostNodeWatcher {
- public:
-  // Subscribes to the map. Returns the first epoch that it has received.
-  Result<Epoch> StartWatching(const AdminSession& session, const std::vector<NodeId>& lost_nodes) {
-    Result<std::unique_ptr<AdminClient>> client =
-        AdminClient::Create(session.config, [this, lost_nodes](const ClusterMap& map, const MapDelta& delta) {
-          const std::scoped_lock lock(mutex_);
-          epoch_ = map.epoch;
-          if (delta.base_epoch == 0) snapshot_epoch_ = map.epoch;
-          for (const NodeId node : lost_nodes) {
-            if (map.GetNode(node).up) last_up_ = {node, map.epoch};
-          }
-          epoch_changed_.notify_all();
-        });
-    KASKADE_RETURN_IF_ERROR(client.status());
-    client_ = *std::move(client);
-    const Result<ClusterMap> map = client_->WaitForMap(1, session.timeout);
-    KASKADE_RETURN_IF_ERROR(map.status());
-    return map->epoch;
-  }
-
-  // Fails unless the lost nodes were down in every epoch after `plan_epoch`. Succeeds without StartWatching.
-  Status CheckNodesStayedDown(const AdminSession& session, Epoch plan_epoch) {
-    if (!client_) return {};
-    const Result<ClusterHealth> health = session.client.GetHealth(session.timeout);
-    KASKADE_RETURN_IF_ERROR(health.status());
-    std::unique_lock lock(mutex_);
-    // A snapshot omits the epochs before it.
-    if (!epoch_changed_.wait_for(lock, session.timeout, [&] { return epoch_ >= health->epoch; }) ||
-        snapshot_epoch_ > plan_epoch) {
-      return MakeError(StatusCode::kUnavailable, "some epochs since the plan was shown were not received; try again");
-    }
-    if (last_up_.epoch <= plan_epoch) return {};
-    return MakeError(StatusCode::kConditionFailed,
-                     "node {} has been up since the plan was shown, so it may hold newer writes; try again",
-                     last_up_.node);
-  }
-
- private:
-  struct UpObservation {
-    NodeId node = kNoNode;
-    Epoch epoch = 0;
-  };
-
-  std::mutex mutex_;  // Guards the following, except for `client_`.
-  std::condition_variable epoch_changed_;
-  Epoch epoch_ = 0;
-  Epoch snapshot_epoch_ = 0;
-  UpObservation last_up_;
-  std::unique_ptr<AdminClient> client_;  // Destroyed first, since its thread writes the other members.
 };
 
 Status ConfirmLoss(const LossOptions& options) {
@@ -215,16 +159,18 @@ Status ConfirmWithMembers(const AdminSession& session, const ClusterMap& map, co
 
 // Commits `assessment`, which is based on `map`. The monitors change the terms and targets of stopped groups too, and
 // then refuse it. If the voters and lineages are unchanged, it is confirmed with the members of the new rows and sent
-// again. It keeps its epoch, so that the monitors still refuse it after any member's boot. In a new term the group may
-// have served again, without a boot, so an assessment that `was_reviewed` at the prompt is not sent then.
+// again. It keeps its epoch and its start time, so that the monitors still refuse it after any member's boot, or if a
+// lost node has run since. In a new term the group may have served again, without a boot, so an assessment that
+// `was_reviewed` at the prompt is not sent then.
 Result<json> CommitLoss(const AdminSession& session, ClusterMap map, const std::vector<NodeId>& lost_nodes,
-                        LossAssessment assessment, bool was_reviewed, LostNodeWatcher& watcher) {
+                        LossAssessment assessment, bool was_reviewed) {
   const TimePoint deadline = ReadSystemClock().now + session.timeout;
   while (true) {
     KASKADE_RETURN_IF_ERROR(
         ConfirmWithMembers(session, map, lost_nodes, assessment, was_reviewed).AddContext("nothing was changed"));
-    KASKADE_RETURN_IF_ERROR(watcher.CheckNodesStayedDown(session, assessment.epoch).AddContext("nothing was changed"));
-    Result<json> reply = session.CallMonitor(MakeDeclareLostRequest(assessment));
+    json request = MakeDeclareLostRequest(assessment);
+    request[kPlanAgeField] = ToMicroseconds(ReadSystemClock().now - assessment.start_time);
+    Result<json> reply = session.CallMonitor(request);
     if (reply.code() != StatusCode::kConditionFailed || ReadSystemClock().now >= deadline) return reply;
     Result<ClusterMap> current_map = session.GetMap();
     if (!current_map.ok() || !HasOutdatedRow(assessment, *current_map)) return reply;
@@ -282,13 +228,6 @@ Status DeclareLost(const AdminSession& session, const LossOptions& options) {
   KASKADE_RETURN_IF_ERROR(map.status());
   const Result<std::vector<NodeId>> nodes = SelectNodes(*map, options.selectors);
   KASKADE_RETURN_IF_ERROR(nodes.status());
-  LostNodeWatcher watcher;
-  if (!options.is_dry_run && !options.is_confirmed && !nodes->empty()) {
-    const Result<Epoch> first_epoch = watcher.StartWatching(session, *nodes);
-    KASKADE_RETURN_IF_ERROR(first_epoch.status());
-    map = session.client.WaitForMap(*first_epoch, session.timeout);
-    KASKADE_RETURN_IF_ERROR(map.status());
-  }
   const Result<LossAssessment> assessment = AssessLossOnCurrentMap(session, *nodes, *map);
   KASKADE_RETURN_IF_ERROR(assessment.status());
   json result = DescribeLoss(*assessment);
@@ -300,7 +239,7 @@ Status DeclareLost(const AdminSession& session, const LossOptions& options) {
   KASKADE_RETURN_IF_ERROR(ConfirmLoss(options));
   // With --yes, the operator has confirmed no particular plan.
   const Result<json> reply =
-      CommitLoss(session, *std::move(map), *nodes, *assessment, /*was_reviewed=*/!options.is_confirmed, watcher);
+      CommitLoss(session, *std::move(map), *nodes, *assessment, /*was_reviewed=*/!options.is_confirmed);
   KASKADE_RETURN_IF_ERROR(reply.status());
   result.update(*reply);
   session.PrintResult(result, fmt::format("{} groups restart", assessment->groups.size()));

@@ -27,7 +27,7 @@ enum class Verdict : uint8_t { kNone, kDeferred, kCrashed, kSilent, kPartitioned
 constexpr std::array kVerdictNames = {"reachable again", "unreachable, but only one rack confirms that", "crashed",
                                       "silent", "partitioned"};
 
-// All times in this file are the LagMeter's running time.
+// All times in this file, except for `contact_time`, are the LagMeter's running time.
 struct Report {
   NodeId reporter = 0;
   TimePoint start_time;
@@ -65,6 +65,7 @@ struct NodeState {
   Sequence durable_sequence = 0;
   TimePoint next_echo_time;
   TimePoint heard_time = TimePoint::min();  // Unlike `evidence.heartbeat_time`, no change of the map resets it.
+  TimePoint contact_time = TimePoint::min();
 };
 
 // Witnesses in distinct domains. One more than a verdict needs is asked, in case one is slow.
@@ -74,7 +75,12 @@ class FailureArbiterImpl final : public FailureArbiter {
  public:
   FailureArbiterImpl(const LivenessOptions& options, const Clock& clock, const ClusterMap& map, Network& network,
                      bool uses_takeovers)
-      : options_(options), lag_meter_(options, clock), map_(map), network_(network), uses_takeovers_(uses_takeovers) {
+      : options_(options),
+        clock_(clock),
+        lag_meter_(options, clock),
+        map_(map),
+        network_(network),
+        uses_takeovers_(uses_takeovers) {
     HandleMapChange();
   }
 
@@ -96,6 +102,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   void HandleStatus(NodeId node) override {
     if (node >= nodes_.size() || nodes_[node].evidence.up) return;
     nodes_[node].evidence.has_sent_status = true;
+    nodes_[node].contact_time = clock_.now;
     SendProbeIfDue(node);
   }
 
@@ -143,6 +150,9 @@ class FailureArbiterImpl final : public FailureArbiter {
 
   bool IsHeard(NodeId node) const override {
     return node < nodes_.size() && nodes_[node].heard_time >= GetOverdueTime();
+  }
+  TimePoint GetContactTime(NodeId node) const override {
+    return node < nodes_.size() ? nodes_[node].contact_time : TimePoint::min();
   }
   std::strong_ordering CompareHeardNodes() const override { return 2 * heard_count_ <=> used_count_; }
 
@@ -209,6 +219,7 @@ class FailureArbiterImpl final : public FailureArbiter {
     if (heartbeat.map_epoch >= heartbeat.incarnation.value()) state.loaded_incarnation = heartbeat.incarnation;
     state.durable_sequence = std::max(state.durable_sequence, heartbeat.durable_sequence);
     state.heard_time = state.evidence.heartbeat_time = GetTime();
+    state.contact_time = clock_.now;
     RecordDelay(state, std::chrono::microseconds(heartbeat.lag_us));
     return true;
   }
@@ -427,6 +438,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   }
 
   const LivenessOptions options_;
+  const Clock& clock_;
   LagMeter lag_meter_;
   const ClusterMap& map_;
   Network& network_;

@@ -48,6 +48,8 @@ class FailureArbiter {
 
   // Whether the heartbeats of `node`, up or not, reach this monitor.
   virtual bool IsHeard(NodeId node) const = 0;
+  // Returns when the latest heartbeat of `node`, or its latest status while it was marked down, arrived.
+  virtual TimePoint GetContactTime(NodeId node) const = 0;
   // Compares the number of nodes whose heartbeats reach this monitor, up or not, with the number of the others.
   virtual std::strong_ordering CompareHeardNodes() const = 0;
 

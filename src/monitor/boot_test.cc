@@ -104,8 +104,11 @@ TEST_F(FormerStoreTest, StaysOutIfItWasRolledBack) {
 TEST_F(FormerStoreTest, StaysOutOnceItsNodeIsDeclaredLost) {
   cluster_.KillNode(0);
   cluster_.RunFor(1s);
-  const nlohmann::json request = {
-      {"command", "declare-lost"}, {"nodes", {0}}, {"generations", {3}}, {"groups", nlohmann::json::array()}};
+  const nlohmann::json request = {{"command", "declare-lost"},
+                                  {"epoch", cluster_.map.epoch},
+                                  {"nodes", {0}},
+                                  {"generations", {3}},
+                                  {"groups", nlohmann::json::array()}};
   ASSERT_EQ(cluster_.CallMonitor(request).code, StatusCode::kOk);
   RestartNode();
   EXPECT_EQ(CountVotes(), 0);

@@ -202,6 +202,7 @@ class MonitorImpl final : public Monitor {
     reports_.HandleDelta(record.delta);
     planner_.HandleDelta(record.delta);
     publisher_.HandleDelta(record.delta);
+    admin_.HandleDelta(record.delta);
     stalled_since_.reset();
     const bool was_own = std::exchange(has_committed_last_, record.leader_index == options_.index);
     if (was_own && !has_committed_last_ && is_leader_) {

@@ -10,6 +10,8 @@ namespace kaskade {
 inline constexpr const char* kProvisionalField = "is_provisional";
 // In a request: the user and the command line of the sending process, as it states them.
 inline constexpr const char* kCallerField = "caller";
+// In a `declare-lost` request: the microseconds from the first inspection of its plan until it was sent.
+inline constexpr const char* kPlanAgeField = "plan_age_us";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterHealth, leader_index, epoch, node_count, up_node_count, group_count,
                                    serving_group_count, clean_group_count, missing_count, handoff_count, is_balanced,

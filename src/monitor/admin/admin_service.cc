@@ -21,6 +21,7 @@ using nlohmann::json;
 constexpr size_t kMaxQueuedChanges = 64;
 constexpr size_t kMaxWaitingRequests = 256;
 constexpr size_t kMaxRequestDepth = 8;
+constexpr Duration kMaxPlanAge = 365 * 24h;  // Prevents an overflow.
 // An override may complete an earlier record before its own, in up to four phases of one witness timeout each.
 constexpr int kMinOverrideFactor = 8;
 
@@ -49,6 +50,7 @@ void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, boo
   const std::optional<TimePoint> deadline = FindDeadline(request.json);
   PendingRequest pending{.caller = {sender, request.tag},
                          .json = request.json,
+                         .arrival_time = view_.clock.now,
                          .expiry = deadline.value_or(view_.clock.now + view_.options.admin_request_expiry),
                          .is_attempt = deadline.has_value()};
   const auto refuse = [&](const std::string& cause) {
@@ -156,7 +158,8 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
     const Result<GroupId> group = FindLeaf(view_.GetMap(), request.at("group"));
     return group.ok() ? send_report(ExplainGroup(view_, *group, confirmed_epoch)) : SendReply(caller, group.status());
   }
-  Change change = ParseChange(command, request);
+  Change change =
+      command == "declare-lost" ? ParseDeclareLost(request, pending.arrival_time) : ParseChange(command, request);
   Query query = ParseQuery(command, request);
   if (!change && !query)
     return SendReply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
@@ -260,16 +263,30 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
       return ReleaseGroups(builder, view_.waiting_groups, plan);
     };
   }
-  if (command != "declare-lost") return {};
+  return {};
+}
+
+AdminService::Change AdminService::ParseDeclareLost(const json& request, TimePoint arrival_time) const {
+  const Epoch plan_epoch = request.at("epoch");
+  const TimePoint plan_time =
+      arrival_time -
+      std::chrono::microseconds(std::min(request.value(kPlanAgeField, uint64_t{0}), ToMicroseconds(kMaxPlanAge)));
   const std::vector<NodeId> nodes = GetNodeList(request, "nodes");
   std::vector<Member> lost;
   for (size_t index = 0; index < nodes.size(); ++index)
     lost.push_back({nodes[index], request.at("generations").at(index)});
   std::map<GroupId, LineagePlan> plans;
   for (const json& plan : request.at("groups"))
-    plans[plan.at("group")] = {request.at("epoch"), RowVersion(plan.at("row_version").get<uint64_t>()),
-                               plan.at("survivors"), plan.at("lacks_history")};
-  return [lost, plans](EpochBuilder& builder) { return DeclareLost(builder, lost, plans); };
+    plans[plan.at("group")] = {plan_epoch, RowVersion(plan.at("row_version").get<uint64_t>()), plan.at("survivors"),
+                               plan.at("lacks_history")};
+  return [=, this](EpochBuilder& builder) {
+    KASKADE_RETURN_IF_ERROR(DeclareLost(builder, lost, plans));
+    for (const Member member : lost) {
+      if (builder.GetBase().map.IsCurrent(member))
+        KASKADE_RETURN_IF_ERROR(down_marks_.CheckNodeStayedDown(member.node, plan_epoch, plan_time));
+    }
+    return Status();
+  };
 }
 
 Status AdminService::ValidateNodes(const json& request) const {

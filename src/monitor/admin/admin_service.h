@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "monitor/admin/admin_queries.h"
+#include "monitor/admin/down_marks.h"
 
 namespace kaskade {
 
@@ -24,6 +25,7 @@ class AdminService {
 
   // A standby refuses attempts, and ignores other requests.
   void HandleRequest(PeerId sender, const AdminRequest& request, bool is_leader);
+  void HandleDelta(const MapDelta& delta) { down_marks_.HandleDelta(delta); }
   // Call after StoreProbe::Poll.
   void RunWaitingRequests();
 
@@ -47,6 +49,7 @@ class AdminService {
   struct PendingRequest {
     Caller caller;
     std::string json;
+    TimePoint arrival_time;
     TimePoint expiry;
     bool is_attempt = false;
     uint64_t probe_round = 0;
@@ -62,6 +65,7 @@ class AdminService {
   void OverrideQuorum(const PendingRequest& pending, const nlohmann::json& request);
   Query ParseQuery(const std::string& command, const nlohmann::json& request) const;
   Change ParseChange(const std::string& command, const nlohmann::json& request) const;
+  Change ParseDeclareLost(const nlohmann::json& request, TimePoint arrival_time) const;
   Status ValidateNodes(const nlohmann::json& request) const;
   // Removes the requests that meet `predicate`, and refuses the attempts among them with `cause`.
   void RefuseRequests(const std::function<bool(const PendingRequest&)>& predicate, const std::string& cause);
@@ -74,6 +78,7 @@ class AdminService {
 
   const ClusterView view_;
   Network& network_;
+  DownMarkTable down_marks_{view_.arbiter};
   std::deque<PendingRequest> waiting_requests_;
   std::deque<PendingRequest> changes_;
   TimePoint next_status_request_time_;

@@ -122,5 +122,78 @@ TEST_F(AdminTest, JudgesNoBootWhileSavedSequencesCannotBeDecoded) {
   EXPECT_NE(cluster_.nodes[0].status.incarnation.value(), 0);
 }
 
+// Node 0 is down, and an operator has made a plan to give it up. No group needs a restart.
+class StalePlanTest : public AdminTest {
+ protected:
+  StalePlanTest() {
+    StopNode();
+    MakePlan();
+  }
+
+  void StopNode() {
+    cluster_.KillNode(0);
+    cluster_.RunFor(2s);
+  }
+  void MakePlan() {
+    plan_epoch_ = cluster_.map.epoch;
+    plan_time_ = cluster_.clock.now;
+  }
+  AdminReply CommitPlan() {
+    return cluster_.CallMonitorOnce({{"command", "declare-lost"},
+                                     {"epoch", plan_epoch_},
+                                     {"plan_age_us", ToMicroseconds(cluster_.clock.now - plan_time_)},
+                                     {"nodes", {0}},
+                                     {"generations", {1}},
+                                     {"groups", json::array()}},
+                                    1s);
+  }
+  void ExpectOnlyANewPlanCommits(const std::string& cause) {
+    const AdminReply reply = CommitPlan();
+    EXPECT_EQ(reply.code, StatusCode::kConditionFailed);
+    EXPECT_NE(reply.json.find(cause), std::string::npos) << reply.json;
+    EXPECT_EQ(cluster_.map.nodes[0].generation, 1);
+    MakePlan();
+    EXPECT_EQ(CommitPlan().code, StatusCode::kOk);
+    EXPECT_EQ(cluster_.map.nodes[0].generation, 2);
+  }
+
+  Epoch plan_epoch_ = 0;
+  TimePoint plan_time_;
+};
+
+TEST_F(StalePlanTest, IsRefusedIfTheNodeHasBeenUp) {
+  cluster_.nodes[0].is_running = true;
+  cluster_.RunFor(3s);
+  ASSERT_TRUE(cluster_.map.nodes[0].up);
+  StopNode();
+  ExpectOnlyANewPlanCommits("node 0 has been up");
+}
+
+TEST_F(StalePlanTest, IsRefusedIfTheNodeHasRunWhileMarkedDown) {
+  cluster_.is_reachable = [](PeerId, PeerId to) { return to != MakeNodePeer(0); };
+  cluster_.nodes[0].is_running = true;
+  cluster_.RunFor(3s);
+  ASSERT_FALSE(cluster_.map.nodes[0].up);
+  StopNode();
+  ExpectOnlyANewPlanCommits("node 0 is marked down, but has been running");
+}
+
+TEST_F(StalePlanTest, IsRefusedByAMonitorThatHasMissedEpochs) {
+  cluster_.nodes[0].is_running = true;
+  cluster_.RunFor(3s);
+  StopNode();
+  cluster_.store.records = {{cluster_.store.head, cluster_.GetMonitor(0).GetState().EncodeSnapshot().value}};
+  for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
+  cluster_.RunFor(5s);
+  ExpectOnlyANewPlanCommits("epochs that the monitor has missed");
+}
+
+TEST_F(StalePlanTest, OutlivesOtherEpochsAndMayBeRepeated) {
+  cluster_.RunFor(cluster_.options.eviction_delay + 2s);
+  ASSERT_GT(cluster_.map.epoch, plan_epoch_);
+  EXPECT_EQ(CommitPlan().code, StatusCode::kOk);
+  EXPECT_EQ(CommitPlan().code, StatusCode::kOk);
+}
+
 }  // namespace
 }  // namespace kaskade

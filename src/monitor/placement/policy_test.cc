@@ -239,9 +239,11 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
   const GroupRow row = GetRow();
   const std::vector<NodeId> lost = {row.voters[0].node, row.voters[1].node};
   json request = {{"command", "declare-lost"}, {"nodes", lost}, {"generations", {1, 1}}, {"groups", json::array()}};
+  request["epoch"] = map_.epoch;
   EXPECT_EQ(cluster_.CallMonitor(request).json, "node " + std::to_string(lost[0]) + " is up");
   for (const NodeId node : lost) cluster_.KillNode(node);
   cluster_.RunFor(1s);
+  request["epoch"] = map_.epoch;
   EXPECT_EQ(cluster_.CallMonitor(request).code, StatusCode::kConditionFailed);
   for (const GroupId group : map_.groups.GetIds()) {
     const GroupRow& planned = map_.groups[group];
@@ -251,7 +253,7 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
                                  {"lacks_history", false}});
   }
   request["epoch"] = map_.nodes[row.voters[2].node].incarnation.value() - 1;
-  EXPECT_EQ(cluster_.CallMonitor(request).code, StatusCode::kConditionFailed);
+  EXPECT_NE(cluster_.CallMonitor(request).json.find("has changed since it was inspected"), std::string::npos);
   request["epoch"] = map_.epoch;
   const ClusterMap before = map_;
   ASSERT_EQ(cluster_.CallMonitor(request).code, StatusCode::kOk);
