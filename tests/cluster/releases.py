@@ -7,6 +7,7 @@ import pytest
 
 from cluster import harness
 
+RELEASED_COMMIT = "34df209"
 BINARIES = {"new": harness.BINARY, "old": Path(os.environ.get("KASKADE_RELEASED_BINARY", ""))}
 
 requires_release = pytest.mark.skipif(

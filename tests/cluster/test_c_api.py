@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import ctypes
 import random
+import re
 import subprocess
 from ctypes import POINTER, byref, c_size_t, c_uint64, c_void_p
 
@@ -75,7 +76,7 @@ def client(shared):
 
 def test_library_exports_only_the_api_and_header_is_c():
     symbols = subprocess.check_output(["nm", "-DC", "--defined-only", "--format=just-symbols", LIBRARY_PATH], text=True)
-    others = {name.split("(")[0].split("[")[0] for name in symbols.splitlines() if not name.startswith("kaskade_")}
+    others = {re.split(r"[(\[@]", name)[0] for name in symbols.splitlines() if not name.lower().startswith("kaskade_")}
     expected_names = ("Client::Open", "DescribeStatusCode", "ChangeStream::Open", "GetKeyHash", "MakeRoutedKey",
                       "MakeGroupLocalKey", "AppendKeyVersion", "ParseKeyVersion")
     assert others == {f"kaskade::{name}" for name in expected_names}

@@ -1,16 +1,11 @@
 """Installs Kaskade outside the checkout, runs a cluster with the installed command, and builds the examples."""
 
 import os
-import subprocess
 
 import pytest
 
 from cluster import harness
-
-
-def run_program(*command, **environment):
-    environment = os.environ | {name: str(value) for name, value in environment.items()}
-    return subprocess.run(command, env=environment, check=True, stdout=subprocess.PIPE, text=True).stdout
+from install.programs import run_program
 
 
 @pytest.fixture
