@@ -32,6 +32,15 @@ on that wait; a later write can only leak.
 | The new gateway answers 503 until version 3 (built first) | SDKs give up after a few retries within seconds |
 | Its requests wait until version 3 (chosen) | A gateway that is started too early hangs for the request timeout before it names the cause |
 
+## Full disks
+
+An abort converts its upload first, and full disks refused those writes with 507. So did ListMultipartUploads, which an operator needs to find the uploads.
+
+| Option | Result |
+|---|---|
+| Abort an unfrozen record as 0.2.0 did, by one compare-and-swap | Rejected: a second protocol for aborts, and the listing would still fail |
+| Give every write of an open upload's conversion the reclaim entry | Chosen. One record for each part, of about 100 bytes, uses the reserve of 1%, and each but an upload's last part has 5 MiB. |
+
 ## Checks
 
 In 30% of the S3 simulator's seeds a model of the old gateway, sweeper included, writes the first uploads, keeps running beside the converters for up to 20 requests, and then crashes with writes in flight.
@@ -41,7 +50,7 @@ The simulator found that the marker must outlive its bucket. At first the sweepe
 
 ## Limits
 
-- The conversion of an open upload or a live object needs free space, and before it an old upload cannot be aborted. Releasing garbage [needs none](upload-check.md).
+- The conversion of a live object needs free space. Releasing garbage [needs none](upload-check.md).
 - While any old upload is open, for 7 days at most, each pass reads every converted object once more.
 - If the object's group is lost during a conversion, the upload ends, because the marker may have been lost with a completed object.
 - The keys of old parts do not name their bucket. Once the conversion has ended, the loss of an object's group leaves them for ever.

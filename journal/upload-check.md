@@ -26,7 +26,7 @@ the list, if the object is still that upload's.
 ## Space that did not return
 
 **A cluster that was full at the upgrade stayed full.** Deleting a multipart object of 0.2.0 frees only its list of parts. The converter must first name the parts in new records, which full disks refused, while 0.2.0 had freed them.
-The S3 simulator leaves this out: its seeds with an upgrade do not end on full disks. `tests/s3/test_upgrade.py` has it now. Those records now have the reclaim entry. The records of live objects do not, since they would use up the reserve and free nothing. So an old open upload still cannot be aborted on full disks.
+The S3 simulator leaves this out: its seeds with an upgrade do not end on full disks. `tests/s3/test_upgrade.py` has it now. Those records now have the reclaim entry. The records of live objects do not, since they would use up the reserve and free nothing. Those of open uploads [got it later](s3-upload-conversion.md#full-disks).
 
 **A new gateway could delete nothing on exhausted disks.** A gateway learns of a raised fence from the refusal of a write. When only deletes have credit, the primary admits no refusal, so the delete waited for its timeout, each time, beside
 a gateway whose deletes succeeded. A refusal by a group-local key now counts as a delete. The alternative, a read of the fence before a delete, would cost each idle gateway a round trip. My first attempts passed, since refusals still had credit; thousands of deletes of absent keys used that up.

@@ -186,6 +186,35 @@ def test_an_old_gateway_serves_at_version_2_and_names_the_cause_at_version_3(sel
         assert read_bucket(endpoint.create_client()) == expected
 
 
+def finish_upgrade_on_full_disks(cluster, select_release):
+    upgrade_servers(cluster, select_release)
+    cluster.apply_fault("kill", "gateway")
+    with BulkClient(cluster) as client:
+        fill_cluster(client, 16, bytes(60_000))
+    cluster.run("finish-upgrade", "--yes")
+
+
+@pytest.mark.long
+def test_open_uploads_of_the_release_can_be_aborted_on_full_disks(select_release, start_cluster):
+    cluster = start_cluster(nodes=3, groups=2, s3=True, capacity_bytes=64 * MIB)
+    old = Endpoint.from_cluster(cluster).create_client()
+    old.create_bucket(Bucket="clips")
+    completion = prepare_completion(old, "kept")
+    uploads = [start_upload(old, "clips", f"clip-{index}", [bytes(MIB // 2)] * 20)[0] for index in range(2)]
+    finish_upgrade_on_full_disks(cluster, select_release)
+    with run_gateway(cluster, NO_SWEEP) as (endpoint, _):
+        new = endpoint.create_client()
+        assert get_outcome(new.put_object, Bucket="clips", Key="new") == "InsufficientStorage"
+        new.abort_multipart_upload(**uploads[0])
+        assert [upload["Key"] for upload in new.list_multipart_uploads(Bucket="clips")["Uploads"]] == ["clip-1", "kept"]
+        assert len(new.list_parts(**uploads[1])["Parts"]) == 20
+        new.abort_multipart_upload(**uploads[1])
+        with run_gateway(cluster, *FAST_SWEEP):
+            wait_until(lambda: len(list_part_data(cluster)) == 1, "the collection of the aborted uploads")
+        wait_until(lambda: get_outcome(new.complete_multipart_upload, **completion) == "OK", "a completion")
+        assert read_bucket(new) == {"kept": b"kept"}
+
+
 @pytest.mark.long
 def test_deleted_objects_of_the_release_free_a_cluster_that_was_full_at_the_upgrade(select_release, start_cluster):
     cluster = start_cluster(nodes=3, groups=2, s3=True, capacity_bytes=64 * MIB)
@@ -194,11 +223,7 @@ def test_deleted_objects_of_the_release_free_a_cluster_that_was_full_at_the_upgr
     keys = [f"clip-{index}" for index in range(20)]
     for key in keys:
         old.complete_multipart_upload(**start_upload(old, "clips", key, [bytes(MIB)])[1])
-    upgrade_servers(cluster, select_release)
-    cluster.apply_fault("kill", "gateway")
-    with BulkClient(cluster) as client:
-        fill_cluster(client, 16, bytes(60_000))
-    cluster.run("finish-upgrade", "--yes")
+    finish_upgrade_on_full_disks(cluster, select_release)
     with run_gateway(cluster, *FAST_SWEEP) as (endpoint, _):
         new = endpoint.create_client()
         assert get_outcome(new.put_object, Bucket="clips", Key="new") == "InsufficientStorage"

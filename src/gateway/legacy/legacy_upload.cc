@@ -32,8 +32,8 @@ Task<bool> WriteConvertedObject(Storage& storage, const UploadKeys& keys, const 
   const auto record = DecodeRecord<ObjectRecord>(object.info);
   batch.options.modified_unix_us = object.info.modified_unix_us;
   batch.side_records.push_back(MakeResultRecord(keys, record));
-  const WriteResult result = co_await storage.PutBatch(object.info.key, object.data,
-                                                       EncodeMultipartObjectRecord(keys, record), std::move(batch));
+  const Metadata metadata = AddReclaimEntry(EncodeMultipartObjectRecord(keys, record));
+  const WriteResult result = co_await storage.PutBatch(object.info.key, object.data, metadata, std::move(batch));
   co_return result.version.has_value();
 }
 

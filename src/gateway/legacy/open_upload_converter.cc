@@ -16,7 +16,7 @@ using PartsByNumber = std::map<uint32_t, PartRecord>;
 Task<bool> Freeze(Storage& storage, StoredUpload& upload) {
   const KeyLocation location = co_await storage.Locate(upload.record.GetObjectKey());
   upload.state.lineage = location.lineage;
-  Metadata metadata = EncodeRecord(upload.record, kFrozenRecordName);
+  Metadata metadata = AddReclaimEntry(EncodeRecord(upload.record, kFrozenRecordName));
   metadata[kExtensionName] = Encode(upload.state);
   if (KASKADE_PLANTED_BUG("s3_conversion_does_not_freeze")) co_return true;
   const std::optional<Version> version =
@@ -38,7 +38,8 @@ Task<std::optional<PartsByNumber>> ReadFinalParts(Storage& storage, const std::s
     parts[part->number] = *part;
     if (!entry.metadata.contains(kReplacingName) || KASKADE_PLANTED_BUG("s3_conversion_races_replacement")) continue;
     KASKADE_COVER("s3_conversion_cancels_replacement");
-    const auto version = co_await storage.Put(entry.key, Bytes(), EncodeRecord(*part), RequireVersion(entry.version));
+    const Metadata metadata = AddReclaimEntry(EncodeRecord(*part));
+    const auto version = co_await storage.Put(entry.key, Bytes(), metadata, RequireVersion(entry.version));
     if (!version) co_return std::nullopt;
   }
   co_return parts;
@@ -56,6 +57,7 @@ std::vector<SideRecord> MakeRoutedRecords(const UploadKeys& keys, const PartsByN
     const std::string data_id = ExtractDataId(entry.key);
     if (!named_data_ids.contains(data_id)) records.push_back(MakeAttemptRecord(keys, data_id));
   }
+  for (SideRecord& record : records) record.metadata = AddReclaimEntry(std::move(record.metadata));
   return records;
 }
 
@@ -102,9 +104,10 @@ Task<bool> WriteRoutedRecords(Storage& storage, const StoredUpload& upload, cons
     co_return co_await WriteConvertedObject(storage, keys, *object, std::move(batch));
   }
   KASKADE_COVER("s3_conversion_opens_upload");
-  const OpenUploadRecord record{upload.record.created_unix_us, upload.record.object};
+  const Metadata metadata =
+      AddReclaimEntry(EncodeRecord(OpenUploadRecord{upload.record.created_unix_us, upload.record.object}));
   const WriteResult result =
-      co_await storage.PutBatch(keys.GetOpenKey(upload.record.key), Bytes(), EncodeRecord(record), std::move(batch));
+      co_await storage.PutBatch(keys.GetOpenKey(upload.record.key), Bytes(), metadata, std::move(batch));
   co_return result.version.has_value();
 }
 

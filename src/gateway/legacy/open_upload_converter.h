@@ -6,7 +6,8 @@
 //
 // A converter first freezes the upload's record, so that only writes that were sent before can still apply. It copies
 // the parts' records. Then one batch in the object's group writes the conversion marker, if that is absent, and either
-// opens the upload or finishes its interrupted completion.
+// opens the upload or finishes its interrupted completion. All these writes have the reclaim entry, since an abort on
+// full disks needs them first.
 
 #include <optional>
 #include <string>
