@@ -30,7 +30,7 @@ set(CPACK_PACKAGE_DESCRIPTION "The kaskade command, the client library with its 
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, libcurl4")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, libcurl4, procps")  # The units reload with the program kill.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/*)
