@@ -62,6 +62,22 @@ A start that had raised the boot count and then ended voided the proof of its in
 | Mark the count as unused, and clear the mark before the first mutation | Three more syncs in each start |
 | **Store the sequence with the count; if it is unchanged, ask with the same count** | Chosen. If the monitors accept it, no earlier process has served, so it equals one long start. If they refuse, the node raises the count and has no proof, as before. No message changes. The simulator runs it; the models treat a boot as one step. |
 
+## The models' mutants in the code
+
+Of the 32 mutants, 31 are planted bugs of the same name. The first 19 came with the code. The table has the other 12, each run on seeds 1 to 10,000.
+
+| Mutant | First seed | Failure |
+|---|---|---|
+| `monitors_certify_alone`, `half_certifies`, `new_witnesses_certify` | 9, 2349, 6570 | The map forks |
+| `trust_without_proof`, `ignore_boot_count` | 1004, 1018 | Two logs diverge; a committed entry lacks a copy |
+| `keep_late_history` | 109 | A request is stuck. In the model it breaks a log, but the code also checks the logs of a boot request against the abandoned epochs. |
+| `booting_node_is_silent`, `store_only_epoch`, `empty_store_is_silent`, `accept_only_once` | 1, 6, 24, 2011 | A write times out, or a node never boots |
+| `no_monitor_quorum`, `restart_needs_all` | None | Unit tests catch them |
+
+The last two survive since the simulator demands progress only after it has started every node again, and all witnesses are a restart quorum. It does not check the smaller quorums that rule E3 promises.
+
+`delete_retired_state` has no counterpart. A witness holds opaque records, so it never learns that it has been dropped, and no request erases its file. Planting it would mean building that mechanism first.
+
 ## Cost
 
 36 nodes in 6 racks with 30 witnesses, syncs of 8 ms and 1 ms each way, three alternating runs of `kaskade bench`. The machine had a load of 40 to 90 on 32 cores, so these are rough.

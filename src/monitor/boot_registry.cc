@@ -116,7 +116,8 @@ std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) 
     if (former == stores.end() || KASKADE_PLANTED_BUG("reinstate_rolled_back_store")) return std::nullopt;
     seen = *former;
   }
-  const bool is_older = request.boot_count <= seen.boot_count || request.durable_sequence < seen.sequence;
+  const bool is_older = (request.boot_count <= seen.boot_count && !KASKADE_PLANTED_BUG("ignore_boot_count")) ||
+                        request.durable_sequence < seen.sequence;
   if (!is_older || KASKADE_PLANTED_BUG("monitor: ignore a rollback")) return std::nullopt;
   KASKADE_COVER("monitor: rollback detected");
   return BootReply{

@@ -69,7 +69,8 @@ class NodeImpl final : public Node, private ControlPlane {
     if (exit_status_ || !AdmitMessage(sender, message, network_, clock_.now)) return;
     if (sender.role == Role::kMonitor) {
       disconnected_monitors_.erase(sender);
-      if (witness_.HandleMessage(sender, message)) return;
+      const bool is_silent = KASKADE_PLANTED_BUG("booting_node_is_silent") && !data_service_;
+      if (!is_silent && witness_.HandleMessage(sender, message)) return;
     }
     if (HandleControlMessage(sender, message)) {
       control_deadline_ = {};
@@ -265,7 +266,7 @@ class NodeImpl final : public Node, private ControlPlane {
         spdlog::warn("{}; this node marks its copies as diverged", EscapeText(reply.reason));
         disk_trust_.DiscardProof();
         // The store keeps a prefix of the mutations, so the mark stays until no copy counts.
-        MarkCopiesDiverged(store_, recovered_groups_);
+        if (!KASKADE_PLANTED_BUG("keep_late_history")) MarkCopiesDiverged(store_, recovered_groups_);
         epoch_mark_.Reset();
         map_follower_.Reset();
         return RestartBoot();

@@ -33,6 +33,9 @@ Acceptor::Acceptor(uint64_t process_nonce, WitnessStorage* storage) : process_no
 }
 
 WitnessReply Acceptor::HandleRequest(const WitnessRequest& request) {
+  if (KASKADE_PLANTED_BUG("accept_only_once") && request.kind == kAccept && GetEpoch() == request.base_epoch &&
+      accepted_record_ && accepted_record_ != request.proposal)
+    return {request.kind, request.base_epoch, request.ballot, GetStatus()};
   if (const Change change = ApplyRequest(request); change != Change::kNone && storage_ != nullptr) {
     if (change == Change::kReplaced || stored_size_ > 2 * state_size_ + kMinCompactedSize) {
       RewriteStorage();
@@ -50,7 +53,8 @@ WitnessReply Acceptor::HandleRequest(const WitnessRequest& request) {
                      .accepted_ballot = accepted_ballot_};
   reply.is_granted = GetEpoch() == request.base_epoch &&
                      (request.kind < kPrepare || request.ballot >= promised_ballot_ || IgnoresPromise(request));
-  if (request.kind == kFetch) reply.records = ListRecordsAfter(request.base_epoch);
+  if (request.kind == kFetch && !(KASKADE_PLANTED_BUG("store_only_epoch") && storage_ != nullptr))
+    reply.records = ListRecordsAfter(request.base_epoch);
   if (request.kind == kPrepare && reply.is_granted && accepted_record_) reply.records = {*accepted_record_};
   return reply;
 }

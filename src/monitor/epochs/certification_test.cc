@@ -391,6 +391,27 @@ TEST_F(CertificationTest, SafetyQueriesNeedAQuorum) {
   EXPECT_EQ(cluster_.CallMonitor(request).code, StatusCode::kUnavailable);
 }
 
+class SixWitnessTest : public CertificationTest {
+ protected:
+  SixWitnessTest() : CertificationTest(6) {}
+};
+
+TEST_F(SixWitnessTest, HalfOfThemCertifyNothing) {
+  ASSERT_EQ(ListWitnesses().size(), 6);
+  for (const NodeId node : {0, 1}) cluster_.nodes[node].has_acceptor = false;
+  EXPECT_TRUE(SetRate(1));
+  cluster_.nodes[2].has_acceptor = false;
+  EXPECT_FALSE(SetRate(2));
+}
+
+TEST_F(SixWitnessTest, ThoseThatAProposalNamesCannotCertifyIt) {
+  for (const NodeId node : {0, 1, 2}) cluster_.nodes[node].has_acceptor = false;
+  cluster_.CallMonitorOnce({{"command", "change-membership"}, {"drained", {0, 1, 2}}}, 5s);
+  const Result<EpochRecord> proposal = DecodeEpochRecord(cluster_.store.records.rbegin()->second);
+  ASSERT_EQ(proposal->witnesses.value().nodes.size(), 3);
+  EXPECT_EQ(ListWitnesses().size(), 6);
+}
+
 class LargeCertificationTest : public CertificationTest {
  protected:
   LargeCertificationTest() : CertificationTest(60, 1000) {}

@@ -13,6 +13,10 @@ using enum WitnessRequest::Kind;
 // The backoff of a proposer that others keep preempting grows to this many witness timeouts.
 constexpr int kMaxBackoffFactor = 4;
 
+bool MayAskMonitors(const WitnessTally& tally) {
+  return tally.HasMajority() || KASKADE_PLANTED_BUG("monitors_certify_alone");
+}
+
 }  // namespace
 
 Certifier::Certifier(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
@@ -110,6 +114,12 @@ TimePoint Certifier::Lead() {
                                                          : next_send_time_;
 }
 
+std::vector<Witness> Certifier::ListVotingWitnesses() const {
+  if (KASKADE_PLANTED_BUG("new_witnesses_certify") && IsProposing() && record_)
+    return DecodeEpochRecord(record_->value)->witnesses.value_or(state_.witnesses).nodes;
+  return state_.witnesses.nodes;
+}
+
 WitnessRequest Certifier::MakeRequest() const {
   WitnessRequest request{.kind = kStore, .history_id = state_.witnesses.history_id, .base_epoch = state_.map.epoch};
   if (!IsWaiting()) return request;
@@ -140,7 +150,7 @@ void Certifier::StartPhase(Phase phase) {
 void Certifier::SendToMissingAcceptors() {
   next_send_time_ = clock_.now + options_.witness_retry_interval;
   std::vector<PeerId> peers;
-  for (const Witness& witness : state_.witnesses.nodes) peers.push_back(MakeNodePeer(witness.node));
+  for (const Witness& witness : ListVotingWitnesses()) peers.push_back(MakeNodePeer(witness.node));
   for (const NamedMonitor& monitor : state_.witnesses.monitors) {
     if (are_monitors_asked_ && monitor.index != options_.index) peers.push_back(MakeMonitorPeer(monitor.index));
   }
@@ -169,12 +179,15 @@ void Certifier::CountReply(PeerId sender, const WitnessReply& reply) {
 }
 
 WitnessTally Certifier::CountVotes(bool counts_refusals) const {
-  WitnessTally tally{.witness_count = state_.witnesses.nodes.size()};
-  for (const Witness& witness : state_.witnesses.nodes) {
+  const std::vector<Witness> witnesses = ListVotingWitnesses();
+  WitnessTally tally{.witness_count = witnesses.size()};
+  if (KASKADE_PLANTED_BUG("half_certifies") && witnesses.size() % 2 == 0) --tally.witness_count;
+  for (const Witness& witness : witnesses) {
     const auto vote = votes_.find(MakeNodePeer(witness.node));
     if (vote == votes_.end() || !(vote->second.is_granted || counts_refusals)) continue;
     const WitnessStatus& status = vote->second.status;
     const bool is_empty = witness.file_id != status.file_id && !KASKADE_PLANTED_BUG("count_all_empty_stores");
+    if (is_empty && KASKADE_PLANTED_BUG("empty_store_is_silent")) continue;
     const bool is_certain =
         witness.process_nonce == status.process_nonce || KASKADE_PLANTED_BUG("restarted_node_is_certain");
     ++tally.reply_count;
@@ -197,11 +210,14 @@ bool Certifier::HasQuorum(bool counts_refusals) const {
     return status == nullptr ||
            (status->process_nonce != monitor.process_nonce && !KASKADE_PLANTED_BUG("restarted_monitor_answers"));
   });
-  if (tally.HasMajority() && silent_count <= (KASKADE_PLANTED_BUG("omit_one_monitor") ? 1 : 0)) {
+  if (MayAskMonitors(tally) && silent_count <= (KASKADE_PLANTED_BUG("omit_one_monitor") ? 1 : 0) &&
+      !KASKADE_PLANTED_BUG("no_monitor_quorum")) {
     KASKADE_COVER("monitor: monitor quorum");
     return true;
   }
   if (KASKADE_PLANTED_BUG("shrink_restart_quorum")) ++tally.reply_count;
+  if (KASKADE_PLANTED_BUG("restart_needs_all") && tally.reply_count < tally.witness_count)
+    tally = {tally.witness_count};
   // Rule E4: more witnesses than tolerated may have been restored, if none supplies a reported epoch. Only
   // a granted prepare shows whether one does.
   if (tally.HasRestartQuorum() && (counts_refusals || claims_.GetHighestEpoch() == state_.map.epoch)) return true;
@@ -212,7 +228,7 @@ bool Certifier::HasQuorum(bool counts_refusals) const {
 void Certifier::FinishPhaseOnQuorum() {
   if (!IsWaiting()) return;
   const auto has_quorum = [this] { return HasQuorum(/*counts_refusals=*/false); };
-  if (!has_quorum() && !are_monitors_asked_ && CountVotes(/*counts_refusals=*/false).HasMajority()) {
+  if (!has_quorum() && !are_monitors_asked_ && MayAskMonitors(CountVotes(/*counts_refusals=*/false))) {
     are_monitors_asked_ = true;
     const WitnessRequest request = MakeRequest();
     CountReply(MakeMonitorPeer(options_.index), acceptor_.HandleRequest(request));

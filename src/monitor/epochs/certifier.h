@@ -58,6 +58,8 @@ class Certifier {
   };
 
   bool IsWaiting() const { return phase_ == Phase::kPreparing || phase_ == Phase::kAccepting; }
+  // Rule E2: those of the base, whichever the proposal names.
+  std::vector<Witness> ListVotingWitnesses() const;
   // Returns the request of the current phase, or a kStore if there is none.
   WitnessRequest MakeRequest() const;
   void StartPhase(Phase phase);

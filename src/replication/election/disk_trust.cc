@@ -59,7 +59,8 @@ void DiskTrust::Start(std::span<const GroupId> groups, GroupTree tree) {
     while (!listed.contains(ancestor) && tree.root_count != 0 && !tree.IsRoot(ancestor) &&
            !KASKADE_PLANTED_BUG("proof_trusts_children"))
       ancestor = tree.GetParent(ancestor);
-    if (!has_proof || listed.contains(ancestor)) untrusted_groups_.insert(group);
+    if ((!has_proof && !KASKADE_PLANTED_BUG("trust_without_proof")) || listed.contains(ancestor))
+      untrusted_groups_.insert(group);
   }
   if (!untrusted_groups_.empty()) {
     spdlog::info("nothing proves that the disk is intact; it counts in {} groups once they have caught up",
