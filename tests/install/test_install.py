@@ -6,6 +6,7 @@ import pytest
 
 from cluster import harness
 from install.programs import run_program
+from s3.endpoint import MIB, Endpoint, generate_bytes
 
 
 @pytest.fixture
@@ -33,13 +34,20 @@ def test_installation_serves_through_a_failure(prefix_fixture, request, monkeypa
     run_program("cc", "-std=c99", "-Wall", "-Werror", examples / "put_and_get.c", *flags.split(), "-o", tmp_path / "c")
 
     monkeypatch.setattr(harness, "BINARY", prefix / "bin/kaskade")
-    cluster = start_cluster(nodes=3)
+    cluster = start_cluster(nodes=3, s3=True)
     config = cluster.config_path
-    assert os.readlink(f"/proc/{cluster.get_pid('node-0')}/exe") == str(prefix / "bin/kaskade-node")
+    for name, program in (("node-0", "kaskade-node"), ("gateway", "kaskade-gateway")):
+        assert os.readlink(f"/proc/{cluster.get_pid(name)}/exe") == str(prefix / "bin" / program)
+    s3, data = Endpoint.from_cluster(cluster).create_client(), generate_bytes(3 * MIB)
+    s3.create_bucket(Bucket="clips")
+    s3.put_object(Bucket="clips", Key="before", Body=data)
     assert run_program(tmp_path / "build/put_and_get", config, "clips/a", "first") == "first\n"
     cluster.apply_fault("kill", "node:0")
     assert run_program(tmp_path / "c", config, "clips/b", "second", LD_LIBRARY_PATH=prefix / "lib") == "second\n"
     assert run_program(tmp_path / "build/list_objects", config, "clips/") == "5 clips/a\n6 clips/b\n"
+    s3.put_object(Bucket="clips", Key="during", Body=data)
+    for key in ("before", "during"):
+        assert s3.get_object(Bucket="clips", Key=key)["Body"].read() == data
     cluster.apply_fault("restart", "node:0")
     cluster.wait_until_clean()
     assert cluster.get_object("clips/a") == b"first"
