@@ -23,13 +23,15 @@ std::map<std::string, const ObjectRecord*> ReplayLog(const CommittedLog& log, Lo
   return records;
 }
 
-// A primary that has just taken over may not have applied the last entry yet.
+// A primary that has just taken over may not have applied the last entry yet. A voter that has yet to fork
+// holds the keys in an ancestor of `group`.
 const MemoryGroup& FindNewestCopy(const Cluster& cluster, GroupId group) {
   const MemoryGroup* newest = nullptr;
   for (const Member voter : cluster.GetMap().groups[group].voters) {
-    const MemoryGroup* copy = cluster.nodes[voter.node].GetImage().FindGroup(group);
-    if (newest == nullptr || copy->snapshot.applied > newest->snapshot.applied) newest = copy;
+    const MemoryGroup* copy = cluster.FindCopy(cluster.nodes[voter.node].GetImage(), group);
+    if (copy != nullptr && (newest == nullptr || copy->snapshot.applied > newest->snapshot.applied)) newest = copy;
   }
+  if (newest == nullptr) throw Failure("feed: no voter stores group {}", group);
   return *newest;
 }
 
@@ -156,7 +158,7 @@ void FeedConsumer::CheckFinalCopy() const {
   for (const GroupId group : map.groups.GetIds()) {
     for (const auto& [key, object] : FindNewestCopy(cluster_, group).objects) {
       const ObjectRecord& record = object.stored.record;
-      if (record.kind != EntryKind::kPut || !IsShown(key)) continue;
+      if (record.kind != EntryKind::kPut || !IsShown(key) || map.GetGroupOfKey(key) != group) continue;
       ++object_count;
       const auto copied = copy_.find(key);
       if (copied == copy_.end() || copied->second.version != record.position) {
