@@ -117,22 +117,29 @@ def is_current(cluster: Cluster) -> bool:
     return all(server["current"] for server in cluster.run_json("status")["index_servers"])
 
 
-def measure_copy(cluster: Cluster, fetch_page: PageFunction, starts: list[bytes]) -> None:
+def measure_copy(name: str, cluster: Cluster, fetch_page: PageFunction, starts: list[bytes]) -> None:
     is_copied = threading.Event()
     with repeat_in_background(lambda: is_copied.set() if is_current(cluster) else None, 0.2):
-        measure_pages("while it copies its slice", fetch_page, starts, lambda _: is_copied.is_set())
+        measure_pages(name, fetch_page, starts, lambda _: is_copied.is_set())
 
 
-def measure_faults(cluster: Cluster, fetch_page: PageFunction, starts: list[bytes], disk_directory: Path) -> None:
+def measure_faults(
+    cluster: Cluster, fetch_page: PageFunction, starts: list[bytes], disk_directory: Path, interface: str
+) -> None:
     measure_pages("random pages", fetch_page, starts, lambda count: count == 1000)
     cluster.apply_fault("kill", "index:0")
     measure_pages("first server killed", fetch_page, starts, lambda count: count == 1000)
+    overwrite_count = len(starts) * PAGE_SIZE // 10
+    preload_keys(cluster, interface, overwrite_count)
+    cluster.apply_fault("restart", "index:0")
+    measure_copy(f"while it catches up with {overwrite_count} overwrites", cluster, fetch_page, starts)
+    cluster.apply_fault("kill", "index:0")
     cluster.apply_fault("wipe", "index:0")
     data_path = cluster.directory / "index-0/data"
     data_path.rmdir()
     data_path.symlink_to(disk_directory)
     cluster.apply_fault("restart", "index:0")
-    measure_copy(cluster, fetch_page, starts)
+    measure_copy("while it copies its slice", cluster, fetch_page, starts)
     cluster.apply_fault("kill", "index:1")
     os.sync()
     size_mb = sum(path.stat().st_size for path in disk_directory.glob("*.sst")) >> 20
@@ -171,7 +178,7 @@ def main() -> None:
             starts = [measure_paging(fetch_page, key_count) for _ in range(arguments.passes)][0]
             if arguments.faults_in:
                 with tempfile.TemporaryDirectory(dir=arguments.faults_in) as directory:
-                    measure_faults(cluster, fetch_page, starts, Path(directory))
+                    measure_faults(cluster, fetch_page, starts, Path(directory), arguments.interface)
 
 
 if __name__ == "__main__":
