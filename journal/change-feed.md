@@ -60,4 +60,40 @@ A test on real processes found that `--from-now` could start from a lagging foll
 A restore of the whole site removes entries without a new lineage. My cursor noticed only a higher term at an index that it had seen, or a fresh pair that was behind it, and I left the rest as a documented limit. That was wrong: an index server then listed lost keys for ever, and the simulator met the case within 12,000 seeds. Rule F6 closes it.
 A restore can also lower a node's incarnation, and a watch then took all its replies for late ones. It now accepts a lower one in the reply to a poll that it sent after its token had arrived.
 
-While a disk is full its groups purge tombstones at once, so their cursors may reset again and again. Recording the highest tombstone that was really dropped would avoid the resets of groups without deletes.
+## Scans that purges outrun
+
+Rule F3 restarts a scan when the group purges past its start. With a full disk the retention is 0, so a scan of over one page never ended while writes continued. I had accepted that as the price of nodes that keep nothing for a consumer.
+It had three causes, and the second would have applied to healthy disks.
+
+1. No tombstone outlived the scan.
+2. Both consumers gave each group one page in turn, so every scan lasted as long as the whole copy. By the design's estimates a slice takes 5 hours, and the default retention lasts 2.7 hours at the peak.
+3. A pushed page had the group's purge horizon, although it comes from memory and has every delete. So with a retention of 0 even a current cursor was reset.
+
+| Option | Verdict |
+|---|---|
+| Report the highest tombstone that was really dropped | Helps only groups without deletes, and deletes are what a full disk gets |
+| Finish the scan, and repeat it until one pass meets no purge | The same race: without the tombstones no pass gives an exact state |
+| Fail after several restarts | Turns the hang into an error, and the copy still never completes |
+| A snapshot of the store for each scan | Holds every replaced record instead of a few tombstones, and needs a session |
+| **The voter defers its purges while it gives truncated pages** | Chosen, with started scans first and no horizon in pushed pages |
+
+The deferral is three numbers for each group, in memory, and needs no field in the query: a truncated page from index 0 starts it, and any later one renews it. It only lowers the horizon that the primary asks for, as a lagging follower does anyway,
+so no safety rule changes. The horizons that catch-ups and backfills take from their source are not limited, since those tombstones are already gone.
+
+It keeps only the tombstones that were written after the scan's start. Its limit of 10 minutes bounds the delay of space on a full disk, also under overlapping scans. A single group whose scan takes longer, or whose consumer pauses for 5 s between pages,
+falls back to the retention. A change of the voter costs one restart.
+
+## Rule F6 in a model
+
+The listing model has no restores, and adding them to its three logs would have multiplied 47 million states. `restore_model.cc` has only the committed log, and lets a voter have any applied index: 556,000 states with 5 entries and one restore,
+and 11.9 million with 6 and two. It confirmed one gap that [the check of listings](listing-check.md) had suspected, and I met another while I wrote it down. Both are now mutants.
+
+| Gap | Shortest trace | Fix |
+|---|---|---|
+| The backup is of the cursor's own term, and the restored followers have applied nothing since. They look like lagging voters, so an index server confirms a lost key. An idle group announces a commit only after seconds. | 3 steps | A status has the term of its last entry, if that differs from the applied one |
+| The cursor's history ends with two terms of no-ops, and the restored one has a request of a lower term there | 7 steps, 5 terms | The voter also looks for a term end between the cursor's two positions |
+
+For the first I tried to avoid a new field. The row version does not give the term after a change of voters. Treating every pair that has not applied `source` as undecided would stall listings whenever a primary dies between a commit and its notice.
+The field is an extension that is absent in a steady term. A consumer that is older than it cannot decode such a reply, so index servers must be upgraded before the nodes of a cluster that already runs the feed.
+
+The model has no purges. A delete that the restored history has at an index of the cursor's trailing no-ops, and has already purged, would go unnoticed.

@@ -82,4 +82,4 @@ After a restore of the site new versions may have lower terms, and `mirror_bucke
 
 `test_whole_site_is_restored[equal-*]` failed in 3 of 18 runs, and a listing showed a lost key. The restored log had a lower term and the same length, and the two followers that answered first had not applied its last entry. They looked like
 lagging voters. Such a pair now confirms nothing, so the consumer waits for the primary or the next commit notice. A status with the term of its last entry would decide at once, and would also cover lost writes in the very term of the backup
-beside followers that have applied nothing since the restore, which this rule does not. Like the rest of F6, it is not in the model yet.
+beside followers that have applied nothing since the restore, which this rule does not. [The model of F6](change-feed.md#rule-f6-in-a-model) confirmed that gap, and statuses now have that term.

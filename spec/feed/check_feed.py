@@ -1,4 +1,4 @@
-"""Searches the model of the feed and the index exhaustively, and checks that each mutant yields its violation."""
+"""Searches the models of the feed and the index exhaustively, and checks that each mutant yields its violation."""
 
 import sys
 from pathlib import Path
@@ -51,6 +51,20 @@ SEARCHES = [
     *define_searches("listing writes=1 voter_change=1", ignore_row_version=STALE, ignore_pending_voters=STALE),
     *define_searches("listing writes=1 rollbacks=1", count_ineligible_voter=STALE),
     *define_searches("listing writes=2 rollbacks=1 delay=1 purge=1", is_long=True),
+    # Rule F6: a restore of the site.
+    *define_searches(
+        "restore entries=5 terms=5 restores=1",
+        accept_unchecked_page=STALE,
+        ignore_term_ends=STALE,
+        ignore_requests_of_lower_term=STALE,
+        ignore_records_before_source=STALE,
+        ignore_contradiction=STALE,
+        ignore_shorter_pair=STALE,
+        confirm_undecided_pair=STALE,
+        decide_by_applied_term=STALE,
+        check_source_position="false_loss",
+    ),
+    *define_searches("restore entries=6 terms=5 restores=2", is_long=True),
 ]
 
 if __name__ == "__main__":

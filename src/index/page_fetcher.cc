@@ -10,8 +10,9 @@ constexpr size_t kMaxCopyQueryCount = 32;
 
 }  // namespace
 
-void PageFetcher::AddGroup(NodeId node, GroupId group, bool is_urgent) {
-  (is_urgent ? urgent_groups_ : copied_groups_)[node].push_back(group);
+void PageFetcher::AddGroup(NodeId node, GroupId group, Priority priority) {
+  if (priority == Priority::kUrgent) return urgent_groups_[node].push_back(group);
+  (priority == Priority::kScan ? scanned_groups_ : copied_groups_)[node].push_back(group);
 }
 
 std::vector<GroupId> PageFetcher::RecordReply(uint64_t tag) {
@@ -33,15 +34,16 @@ TimePoint PageFetcher::Poll(bool may_copy) {
     while (!groups.empty()) SendRequest(node, groups, kMaxFeedQueryCount);
   }
   std::erase_if(copy_requests_, [&](const auto& entry) { return entry.second.expiry_time <= clock_.now; });
-  while (may_copy && !copied_groups_.empty()) {
+  while (may_copy && !(scanned_groups_.empty() && copied_groups_.empty())) {
     if (copy_requests_.size() >= options_.max_copy_request_count) return copy_requests_.begin()->second.expiry_time;
-    auto entry = copied_groups_.upper_bound(last_copy_node_);
-    if (entry == copied_groups_.end()) entry = copied_groups_.begin();
+    auto& queues = scanned_groups_.empty() ? copied_groups_ : scanned_groups_;
+    auto entry = queues.upper_bound(last_copy_node_);
+    if (entry == queues.end()) entry = queues.begin();
     last_copy_node_ = entry->first;
     if (std::vector<GroupId> groups = SendRequest(entry->first, entry->second, kMaxCopyQueryCount); !groups.empty()) {
       copy_requests_[last_tag_] = {entry->first, clock_.now + options_.copy_page_timeout, std::move(groups)};
     }
-    if (entry->second.empty()) copied_groups_.erase(entry);
+    if (entry->second.empty()) queues.erase(entry);
   }
   return kNever;
 }

@@ -279,7 +279,9 @@ void SliceFollower::RequestPage(NodeId node, GroupIndex index) {
   const Duration timeout = is_urgent ? options_.urgent_page_timeout : options_.copy_page_timeout;
   if (node == group.page_node && clock_.now < group.page_expiry_time + timeout) return;
   group.is_page_queued = true;
-  fetcher_.AddGroup(node, group.id, is_urgent);
+  using enum PageFetcher::Priority;
+  if (is_urgent) return fetcher_.AddGroup(node, group.id, kUrgent);
+  fetcher_.AddGroup(node, group.id, group.cursor.IsScanning() ? kScan : kCopy);
 }
 
 std::optional<FeedQuery> SliceFollower::MakeQuery(NodeId node, GroupId group_id) {

@@ -1,7 +1,7 @@
 #pragma once
 
 // Rule F1: how a consumer reads the groups' compacted logs from any voter, from cluster version 2 on. Nodes keep no
-// state for a consumer. No request causes a sync or a takeover, or counts as client traffic.
+// cursor of a consumer. No request causes a sync or a takeover, or counts as client traffic.
 
 #include <algorithm>
 #include <string>
@@ -23,7 +23,7 @@ struct FeedPage {
   HashRange range;
   Epoch lineage = 0;
   LogPosition applied;
-  LogIndex purge_horizon = 0;
+  LogIndex purge_horizon = 0;  // The page may lack the deletes through this index.
   LogIndex after_index = 0;
   LogIndex through_index = 0;  // At most `applied.index`, so it is below `after_index` if this voter lags.
   // In index order; several may share an index. They include the keys of map/retained_key.h.
@@ -59,6 +59,7 @@ struct FeedStatus {
   LogIndex required_index = 0;
   std::vector<TailKey> tail;
   uint64_t applied_term = 0;
+  Extension<uint64_t> last_term;  // Of the entry at `last_index`, unless it is `applied_term`.
 
   bool operator==(const FeedStatus&) const = default;
 };

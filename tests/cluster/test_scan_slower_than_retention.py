@@ -7,7 +7,6 @@ import pytest
 
 from cluster.bulk_client import BulkClient, make_keys
 from cluster.index_servers import put_keys, set_tombstone_retention
-from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.processes import kill_child
 from cluster.status_codes import OK
 
@@ -16,9 +15,7 @@ MAX_PUT_COUNT = 250  # They take several times as long as one scan.
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    "retention", [65_536, pytest.param(2, marks=mark_known_issue("each purge restarts the scan, even without deletes"))]
-)
+@pytest.mark.parametrize("retention", [65_536, 2])
 def test_scan_ends_beside_puts(start_cluster, retention):
     cluster = start_cluster(**OPTIONS)
     set_tombstone_retention(cluster, retention, **OPTIONS)
@@ -30,6 +27,6 @@ def test_scan_ends_beside_puts(start_cluster, retention):
         with BulkClient(cluster) as client:
             for _ in itertools.takewhile(lambda _: command.poll() is None, range(MAX_PUT_COUNT)):
                 assert client.put_object(b"key", b"value") == OK
-        assert_promise(command.poll() == 0, "the scan has not ended")
+        assert command.poll() == 0, "the scan has not ended"
     finally:
         kill_child(command)

@@ -227,7 +227,9 @@ void ChangeOperation::EvaluateGroup(GroupId group_id) {
   }
   if (group.is_queued || ListSources(group_id).empty()) return;
   group.is_queued = true;
-  state_->lagging_groups.push_back(group_id);
+  // A scan that has started goes first, since its voter defers purges only while it continues.
+  state_->lagging_groups.insert(
+      cursor.feed.IsScanning() ? state_->lagging_groups.begin() : state_->lagging_groups.end(), group_id);
 }
 
 // Each pair gives a valid target. A later one may be lower, since a new primary discards uncommitted entries.

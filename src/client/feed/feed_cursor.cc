@@ -20,7 +20,7 @@ FeedStep FeedCursor::HandlePage(const FeedPage& page) {
     *this = {.range = range, .lineage = page.lineage};
   }
   const bool is_checked = source.index == 0 || page.applied.term <= source.term || page.last_request == last_request ||
-                          page.checked_source == source;
+                          page.checked_source == source || KASKADE_PLANTED_BUG("feed_accepts_unchecked_page");
   if (is_checked && (page.after_index <= position || KASKADE_PLANTED_BUG("feed_accepts_page_after_gap")) &&
       (page.applied >= source || KASKADE_PLANTED_BUG("feed_accepts_lagging_source"))) {
     source = page.applied;
@@ -37,6 +37,15 @@ FeedStep FeedCursor::HandlePage(const FeedPage& page) {
   }
   step.has_changed = *this != previous;
   return step;
+}
+
+// The logs of a pair end in the same term.
+bool FeedCursor::IsUndecidedBy(const FeedStatus& first, const FeedStatus& second) const {
+  const uint64_t last_term = first.last_term ? *first.last_term : first.applied_term;
+  return first.lineage == lineage && last_term != source.term &&
+         std::max(first.last_index, second.last_index) >= source.index &&
+         std::max(first.applied_index, second.applied_index) < source.index &&
+         !KASKADE_PLANTED_BUG("feed_confirms_undecided_pair");
 }
 
 FeedCursor FeedCursor::MakeChild(HashRange child_range) const {

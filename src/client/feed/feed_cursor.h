@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <span>
 
 #include "wire/feed_messages.h"
@@ -40,18 +39,16 @@ struct FeedCursor {
   }
   // If true, the records so far give the group's exact state after the entry at `position`.
   bool IsComplete() const { return position >= source.index; }
-  // Whether that state includes all that the eligible voter of `status` holds, apart from its tail keys with an index
-  // above `position`. If it stays false, a page of that voter helps, unless its lineage is lower.
+  // Whether it has started from index 0, and has yet to reach the applied index of that time.
+  bool IsScanning() const { return position != 0 && position < start_index; }
+  // Whether the state of a complete cursor includes all that the eligible voter of `status` holds, apart from its tail
+  // keys with an index above `position`. If it stays false, a page of that voter helps, unless its lineage is lower.
   bool Covers(const FeedStatus& status) const {
     return IsComplete() && lineage == status.lineage && position >= status.required_index && !Contradicts(status);
   }
-  // Rule F6. Whether a pair has entries at the index of `source`, but has applied none of its term. Until it has, they
-  // may be those of a restored site.
-  bool IsUndecidedBy(const FeedStatus& first, const FeedStatus& second) const {
-    return first.lineage == lineage && std::max(first.applied_term, second.applied_term) < source.term &&
-           std::max(first.last_index, second.last_index) >= source.index &&
-           std::max(first.applied_index, second.applied_index) < source.index;
-  }
+  // Rule F6. Whether a pair of another term than `source` has an entry at its index, and has not applied it. That entry
+  // may be one of a restored site.
+  bool IsUndecidedBy(const FeedStatus& first, const FeedStatus& second) const;
   // Rule F5. Requires: `range` contains `child_range`.
   FeedCursor MakeChild(HashRange child_range) const;
 

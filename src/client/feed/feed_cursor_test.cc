@@ -81,15 +81,22 @@ TEST(FeedCursorTest, ChildContinuesAndTakesOnlyPagesOfItsOwnRange) {
   EXPECT_EQ(child.HandlePage(page).records.size(), 1);
 }
 
-TEST(FeedCursorTest, APairWithUnappliedEntriesAtItsSourceAndALowerTermDecidesNothing) {
+TEST(FeedCursorTest, APairWithUnappliedEntriesAtItsSourceAndAnotherTermDecidesNothing) {
   const FeedCursor cursor{.position = 43, .source = {7, 43}};
   const FeedStatus lower_term{.applied_index = 42, .last_index = 43, .applied_term = 5};
   const FeedStatus same_term{.applied_index = 42, .last_index = 43, .applied_term = 7};
   const FeedStatus shorter{.applied_index = 42, .last_index = 42, .applied_term = 5};
   EXPECT_TRUE(cursor.IsUndecidedBy(lower_term, lower_term));
   EXPECT_TRUE(cursor.IsUndecidedBy(shorter, lower_term));
-  EXPECT_FALSE(cursor.IsUndecidedBy(lower_term, same_term));
+  EXPECT_FALSE(cursor.IsUndecidedBy(same_term, same_term));
   EXPECT_FALSE(cursor.IsUndecidedBy(shorter, shorter));
+  // The site was restored from a backup of the cursor's term, and entry 43 is the no-op of the next.
+  FeedStatus restored = same_term;
+  restored.last_term.emplace() = 9;
+  EXPECT_TRUE(cursor.IsUndecidedBy(restored, restored));
+  FeedStatus lagging = lower_term;
+  lagging.last_term.emplace() = 7;
+  EXPECT_FALSE(cursor.IsUndecidedBy(lagging, same_term));
 }
 
 TEST(FeedWatchTest, KeepsOmittedStatusesAndIgnoresAnOlderReply) {

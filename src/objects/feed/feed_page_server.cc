@@ -4,6 +4,7 @@
 
 #include "objects/feed/feed_page.h"
 #include "replication/log/divergence.h"
+#include "replication/log/term_ends.h"
 #include "wire/key_access.h"
 
 namespace kaskade {
@@ -56,6 +57,7 @@ void FeedPageServer::RunStep(std::shared_ptr<Job> job, size_t limit) {
     page->unix_us = context_.clock.unix_us;
     if (query.source.index != 0 && query.source.term < page->applied.term) CheckSource(query, *page);
     if (page->after_index < page->through_index) ScanRecords(*job, limit, *page);
+    if (page->is_truncated && !job->request.filter.omits_tombstones) DeferPurge(*page);
     job->reply.pages.push_back(*std::move(page));
   }
   budget_.ChargeCost(poll_cost_ - previous_cost);
@@ -76,12 +78,24 @@ void FeedPageServer::CheckSource(const FeedQuery& query, FeedPage& page) {
   poll_cost_ += 2 * ScanBudget::kSeekCost;
   const GroupSnapshot history{.results = groups_.Find(query.group)->replica().log.ListTermEnds()};
   page.checked_source = query.source;
+  if (KASKADE_PLANTED_BUG("feed_ignores_forked_source")) return;
   page.has_forked = FindRequestInHistory(history, query.last_request) == RequestPresence::kAbsent;
   if (query.last_request.index >= query.source.index) return;
   // The consumer's history has no request between its two positions.
+  page.has_forked |= std::ranges::any_of(history.results, [&](const RequestResult& term_end) {
+    const LogPosition end = term_end.position;
+    return end != kHistoryStart && end.index > query.last_request.index && end.term < query.source.term;
+  });
   for (const ObjectRecord& record : context_.store.ScanByIndex(query.group, query.last_request.index, 1)) {
     page.has_forked |= record.position.term > query.source.term && record.position.index <= query.source.index;
   }
+}
+
+void FeedPageServer::DeferPurge(const FeedPage& page) {
+  if (KASKADE_PLANTED_BUG("feed_scan_defers_no_purge")) return;
+  PurgeDeferral& deferral = groups_.Find(page.group)->replica().log.purge_deferral;
+  if (page.after_index != 0) return deferral.ContinueScan(context_.clock.now);
+  deferral.StartScan(context_.clock.now, page.applied.index);
 }
 
 void FeedPageServer::ScanRecords(Job& job, size_t limit, FeedPage& page) {

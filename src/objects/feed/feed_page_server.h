@@ -33,6 +33,8 @@ class FeedPageServer {
   std::optional<FeedPage> StartPage(const FeedQuery& query) const;
   // Rule F6.
   void CheckSource(const FeedQuery& query, FeedPage& page);
+  // Rule F3. Requires: `page` is truncated, so its consumer will ask for the next.
+  void DeferPurge(const FeedPage& page);
   void ScanRecords(Job& job, size_t limit, FeedPage& page);
 
   NodeContext& context_;

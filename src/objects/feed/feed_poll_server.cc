@@ -75,6 +75,7 @@ void FeedPollServer::UpdateGroup(GroupId group_id) {
                 .last_index = replica.log.last().index,
                 .applied_term = replica.log.GetPosition(replica.log.commit_index()).term},
                replica.log.last()};
+    if (summary.status.applied_term != replica.log.last().term) summary.status.last_term = replica.log.last().term;
   }
   std::unique_ptr<RecentChanges>& recent_changes = replica.log.recent_changes;
   if (!summary.status.is_primary) {
@@ -120,6 +121,7 @@ FeedPollReply FeedPollServer::MakeReply(PeerId consumer, const FeedPollRequest& 
     std::erase_if(status.tail, is_hidden);
     if (reply.is_snapshot || !replica.log.recent_changes || pushed_bytes >= kMaxPushedBytes) continue;
     FeedPage& page = reply.pages.emplace_back(MakeEmptyPage(replica));
+    page.purge_horizon = 0;  // No purge removes a delete from `recent_changes`.
     replica.log.recent_changes->FillPage(known_sequence, page);
     std::erase_if(page.records, is_hidden);
     for (const ObjectRecord& record : page.records) pushed_bytes += EstimateSize(record);

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "replication/log/purge_deferral.h"
+#include "replication/log/term_ends.h"
 #include "support/node/scripted_cluster.h"
 #include "wire/message_codec.h"
 
@@ -18,6 +20,8 @@ std::vector<std::string> ListKeys(const FeedPage& page) {
 
 class FeedTest : public testing::Test {
  protected:
+  explicit FeedTest(const GroupOptions& options = {}) : cluster_(options) {}
+
   FeedPollReply Poll(NodeId node, FeedToken since = {}) {
     cluster_.SendRequest(node, FeedPollRequest{.tag = 1, .since = since});
     return cluster_.AwaitReply<FeedPollReply>(2 * ScriptedCluster::kNetworkDelay).value();
@@ -108,6 +112,24 @@ TEST_F(FeedTest, VoterTellsWhetherASourceOfAnEarlierTermIsOfItsHistory) {
   EXPECT_FALSE(has_forked(request, request));
   EXPECT_TRUE(has_forked({request.term, request.index + 1}, {request.term, request.index + 1}));
   EXPECT_TRUE(has_forked({request.term, applied.index}, request));
+  // This history has a request of a lower term where the cursor's has only no-ops.
+  EXPECT_TRUE(has_forked({request.term + 1, request.index}, {}));
+}
+
+TEST_F(FeedTest, StatusHasTheTermOfAnUnappliedEntryOfANewTerm) {
+  Put(cluster_, "a", "1");
+  cluster_.RunFor(10s);
+  const FeedStatus previous = Poll(1).statuses.at(0);
+  EXPECT_FALSE(previous.last_term.has_value());
+  cluster_.SetEditor([&](Message& message) {
+    if (auto* append = std::get_if<Append>(&message)) append->commit_index = previous.applied_index;
+  });
+  cluster_.Appoint(0);
+  cluster_.RunFor(100ms);
+  const FeedStatus status = Poll(1).statuses.at(0);
+  EXPECT_EQ(status.applied_term, previous.applied_term);
+  ASSERT_TRUE(status.last_term.has_value());
+  EXPECT_EQ(*status.last_term, cluster_.row().term.value());
 }
 
 TEST_F(FeedTest, MemberWithoutAVoteOrWithRecordsPastItsLogGivesNoPage) {
@@ -119,6 +141,79 @@ TEST_F(FeedTest, MemberWithoutAVoteOrWithRecordsPastItsLogGivesNoPage) {
   cluster_.RunFor(1s);
   EXPECT_THAT(ReadPages(1, {}, 100), IsEmpty());
 }
+
+class FeedHistoryTest : public FeedTest {
+ protected:
+  FeedHistoryTest() : FeedTest({.max_results = 1, .min_result_retention = {}}) {}
+};
+
+// The followers get requests without a timestamp, like releases of blobs.
+TEST_F(FeedHistoryTest, VoterThatHasLostItsTermEndsReportsNoFork) {
+  cluster_.SetEditor([](Message& message) {
+    if (auto* append = std::get_if<Append>(&message)) {
+      for (LogEntry& entry : append->entries) entry.issued_unix_us = 0;
+    }
+  });
+  Put(cluster_, "a", "1");
+  const LogPosition request = ReadPages(0, {}, 100).at(0).last_request;
+  cluster_.Appoint(0);
+  for (const char* key : {"b", "c", "d"}) Put(cluster_, key, "1");
+  cluster_.RunFor(10s);
+  ASSERT_THAT(LoadTermEnds(cluster_.GetStore(1), 0, {UINT64_MAX, UINT64_MAX}), testing::Contains(request));
+  SaveTermEnds(cluster_.GetStore(1), 0, {});
+  const FeedPage page =
+      ReadPages(1, {.after_index = request.index, .source = request, .last_request = request}, 9).at(0);
+  EXPECT_EQ(page.checked_source, request);
+  EXPECT_FALSE(page.has_forked);
+}
+
+class FeedPurgeTest : public FeedTest, public testing::WithParamInterface<NodeId> {
+ protected:
+  FeedPurgeTest() : FeedTest({.tombstone_retention = 1}) { Put(cluster_, "first", "1"); }
+
+  // Returns the purge horizon of a page that is not part of a scan, after two writes and `duration`.
+  LogIndex WriteAndReadHorizon(Duration duration) {
+    for (const char* key : {"a", "b"}) Put(cluster_, key, "1");
+    cluster_.RunFor(duration);
+    return ReadPages(GetParam(), {}, 100).at(0).purge_horizon;
+  }
+};
+
+TEST_P(FeedPurgeTest, ScanDefersPurgesPastItsStartUntilItStops) {
+  WriteAndReadHorizon(2s);
+  const FeedPage first_page = ReadPages(GetParam(), {}, 1).at(0);
+  ASSERT_TRUE(first_page.is_truncated);
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_LE(WriteAndReadHorizon(2s), first_page.applied.index);
+    ASSERT_TRUE(ReadPages(GetParam(), {.after_index = first_page.through_index}, 1).at(0).is_truncated);
+  }
+  cluster_.RunFor(PurgeDeferral::kPageTimeout);
+  EXPECT_GT(WriteAndReadHorizon(2s), first_page.applied.index);
+}
+
+TEST_P(FeedPurgeTest, EndlessScansDeferPurgesForALimitedTime) {
+  WriteAndReadHorizon(2s);
+  const LogIndex start_index = ReadPages(GetParam(), {}, 1).at(0).applied.index;
+  LogIndex purge_horizon = 0;
+  for (Duration time{}; time < PurgeDeferral::kMaxDuration + 10s; time += 2s) {
+    purge_horizon = WriteAndReadHorizon(2s);
+    ASSERT_TRUE(ReadPages(GetParam(), {}, 1).at(0).is_truncated);
+  }
+  EXPECT_GT(purge_horizon, start_index);
+}
+
+TEST_P(FeedPurgeTest, PushedPageKeepsPurgedDeletes) {
+  Put(cluster_, "deleted", "1");
+  const FeedPollReply first = Poll(0);
+  const LogIndex delete_index = cluster_.Write(0, cluster_.MakeDelete("deleted")).position.index;
+  WriteAndReadHorizon(3s);
+  ASSERT_GE(ReadPages(0, {}, 100).at(0).purge_horizon, delete_index);
+  const FeedPage page = Poll(0, first.token).pages.at(0);
+  EXPECT_THAT(ListKeys(page), ElementsAre("deleted", "a", "b"));
+  EXPECT_LE(page.purge_horizon, page.after_index);
+}
+
+INSTANTIATE_TEST_SUITE_P(PrimaryAndFollower, FeedPurgeTest, testing::Values(0, 1));
 
 }  // namespace
 }  // namespace kaskade

@@ -33,7 +33,9 @@ bool ResultTable::Trim(size_t max_count, uint64_t oldest_unix_us, std::vector<Lo
   const size_t initial_count = results_.size();
   while (results_.size() > 1 && (results_.size() > max_count || results_.front().issued_unix_us < oldest_unix_us)) {
     const RequestResult& oldest = results_.front();
-    horizon_unix_us_ = std::max(horizon_unix_us_, oldest.issued_unix_us);
+    // A horizon of 0 means that no result was dropped, and the release of a blob has no timestamp.
+    const uint64_t min_horizon_unix_us = KASKADE_PLANTED_BUG("release_leaves_result_horizon") ? 0 : 1;
+    horizon_unix_us_ = std::max({horizon_unix_us_, oldest.issued_unix_us, min_horizon_unix_us});
     if (indexes_) {
       const auto found = indexes_->find(oldest.request);
       if (found != indexes_->end() && found->second == oldest.position.index) indexes_->erase(found);

@@ -109,7 +109,7 @@ void Follower::HandleAppend(Append& append) {
   matched_index_ = std::max(matched_index_, append.previous.index + merged_count);
   log.CommitThrough(std::min(append.commit_index,
                              KASKADE_PLANTED_BUG("commit_past_matched_index") ? log.last().index : matched_index_));
-  log.RaisePurgeHorizon(append.purge_horizon);
+  log.RaisePurgeHorizon(log.purge_deferral.LimitHorizon(replica_.now(), append.purge_horizon));
   log.Trim(append.retention_index);
   // Only a catch-up can pass the puts that do not fit, and reach the deletes that free space for them.
   if (paused_ && !lacks_all_credit_ && refused_index_ <= append.commit_index) {

@@ -43,6 +43,7 @@ GroupLog::GroupLog(NodeContext& context, StoredGroup stored) : context_(context)
 // What is durable in the parent is durable in the child, since a boot repeats a lost fork.
 GroupLog::GroupLog(const GroupLog& parent, GroupId group)
     : keeps_tombstones(parent.keeps_tombstones),
+      purge_deferral(parent.purge_deferral),
       context_(parent.context_),
       group_(group),
       base_(parent.base_),
@@ -180,8 +181,7 @@ std::vector<RequestResult> GroupLog::ListTermEnds() const {
   std::vector<LogPosition> positions;
   if (!results.empty()) positions = LoadTermEnds(context_.store, group_, results.front().position);
   const LogIndex first_index = results.empty() ? commit_index_ + 1 : results.front().position.index;
-  if (KASKADE_PLANTED_BUG("forget_term_ends_of_releases") && results_.horizon_unix_us() == 0) positions.clear();
-  // The release of a blob has no timestamp, so its result may have expired although the horizon is 0.
+  // Release 34df209 leaves the horizon 0 when it drops results without a timestamp.
   if (positions.empty() && results_.horizon_unix_us() == 0 && first_index > kHistoryStart.index)
     positions = {kHistoryStart};
   for (auto next = results.begin(); next != results.end();) {

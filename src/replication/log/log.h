@@ -10,6 +10,7 @@
 
 #include "objects/feed/recent_changes.h"
 #include "objects/records/result_table.h"
+#include "replication/log/purge_deferral.h"
 #include "replication/node_context.h"
 
 namespace kaskade {
@@ -113,6 +114,8 @@ class GroupLog {
 
   // Makes RaisePurgeHorizon do nothing.
   bool keeps_tombstones = false;
+  // Limits the purges that the primary decides. Those of a catch-up only record what its source has dropped.
+  PurgeDeferral purge_deferral;
 
  private:
   struct PendingSync {

@@ -201,7 +201,7 @@ void Replicator::Sweep() {
   }
   const LogIndex retention = needs_purge ? 0 : replica_.options().tombstone_retention;
   if (replica_.pending_voters().empty() && durable_commit_index > log.purge_horizon() + retention + retention / 8) {
-    log.RaisePurgeHorizon(durable_commit_index - retention);
+    log.RaisePurgeHorizon(log.purge_deferral.LimitHorizon(replica_.now(), durable_commit_index - retention));
   }
 }
 

@@ -28,7 +28,7 @@ TEST(TermEndsTest, SnapshotHasTheLastRequestOfEachExpiredTerm) {
   EXPECT_EQ(LoadTermEnds(cluster.GetStore(2), 0, kMaxPosition), expected_ends);
 }
 
-// Node 1 gets the first term's requests without a timestamp, like releases of blobs, so its result horizon stays 0.
+// Node 1 gets the first term's requests without a timestamp, like releases of blobs.
 TEST(TermEndsTest, FirstPageHasTheTermEndOfExpiredResultsWithoutATimestamp) {
   ScriptedCluster cluster({.catch_up_page_records = 1, .max_results = 2, .min_result_retention = {}});
   std::vector<RequestResult> term_ends;
