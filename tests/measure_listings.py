@@ -123,17 +123,10 @@ def measure_copy(name: str, cluster: Cluster, fetch_page: PageFunction, starts: 
         measure_pages(name, fetch_page, starts, lambda _: is_copied.is_set())
 
 
-def measure_faults(
-    cluster: Cluster, fetch_page: PageFunction, starts: list[bytes], disk_directory: Path, interface: str
-) -> None:
+def measure_faults(cluster: Cluster, fetch_page: PageFunction, starts: list[bytes], disk_directory: Path) -> None:
     measure_pages("random pages", fetch_page, starts, lambda count: count == 1000)
     cluster.apply_fault("kill", "index:0")
     measure_pages("first server killed", fetch_page, starts, lambda count: count == 1000)
-    overwrite_count = len(starts) * PAGE_SIZE // 10
-    preload_keys(cluster, interface, overwrite_count)
-    cluster.apply_fault("restart", "index:0")
-    measure_copy(f"while it catches up with {overwrite_count} overwrites", cluster, fetch_page, starts)
-    cluster.apply_fault("kill", "index:0")
     cluster.apply_fault("wipe", "index:0")
     data_path = cluster.directory / "index-0/data"
     data_path.rmdir()
@@ -153,6 +146,18 @@ def preload_keys(cluster: Cluster, interface: str, key_count: int) -> None:
     path = cluster.directory / "workload.json"
     path.write_text(json.dumps({"load": {"sizes": [{"bytes": 8}], **load}}))
     run_kaskade("-c", cluster.config_path, "bench", path, "--interface", interface, timeout_s=LONG_TIMEOUT_S)
+
+
+def measure_lagging_server(cluster: Cluster, fetch_page: PageFunction, starts: list[bytes], interface: str) -> None:
+    """Adds a tenth of the keys. Requires: the second index server is down."""
+    new_key_count = len(starts) * PAGE_SIZE // 10
+    preload_keys(cluster, interface, new_key_count)
+    key_count = cluster.run_json("usage")["total"]["objects"]
+    cluster.apply_fault("restart", "index:1")
+    # The new keys have another prefix, so they can only change the first and the last page.
+    measure_copy(f"while it catches up with {new_key_count} keys", cluster, fetch_page, starts[1:])
+    cluster.apply_fault("kill", "index:0")
+    measure_paging(fetch_page, key_count)
 
 
 def main() -> None:
@@ -178,7 +183,8 @@ def main() -> None:
             starts = [measure_paging(fetch_page, key_count) for _ in range(arguments.passes)][0]
             if arguments.faults_in:
                 with tempfile.TemporaryDirectory(dir=arguments.faults_in) as directory:
-                    measure_faults(cluster, fetch_page, starts, Path(directory), arguments.interface)
+                    measure_faults(cluster, fetch_page, starts, Path(directory))
+                    measure_lagging_server(cluster, fetch_page, starts, arguments.interface)
 
 
 if __name__ == "__main__":
