@@ -12,6 +12,7 @@ from cluster.index_servers import (
     delete_keys,
     list_keys,
     put_keys,
+    read_metric,
     set_tombstone_retention,
     wait_until_current,
 )
@@ -28,6 +29,24 @@ def interrupt_index_server(cluster, action):
 def remove_map_backups(cluster):
     for path in cluster.directory.glob("monitor-*/map-backup"):
         path.unlink()
+
+
+def save_site(cluster):
+    apply_monitor_faults(cluster, "stop")
+    apply_faults(cluster, "stop", 0, 1, 2)
+    cluster.apply_fault("snapshot", "all")
+    copy_etcd_directories(cluster, "data", "snapshot")
+    cluster.apply_fault("restart", "all")
+
+
+def restore_site(cluster):
+    apply_monitor_faults(cluster, "kill")
+    for fault in ("power-loss", "rollback"):
+        apply_faults(cluster, fault, 0, 1, 2)
+    copy_etcd_directories(cluster, "snapshot", "data")
+    remove_map_backups(cluster)
+    apply_monitor_faults(cluster, "restart")
+    apply_faults(cluster, "restart", 0, 1, 2)
 
 
 def read_change_kinds(cluster):
@@ -84,23 +103,13 @@ def test_whole_site_is_restored(start_cluster, action, lost_count, new_count):
     """The IDs compare the log with the abandoned one, at the time that the server returns."""
     cluster = start_cluster(nodes=3, groups=1, index_servers=1)
     put_keys(cluster, OLD_KEYS)
-    apply_monitor_faults(cluster, "stop")
-    apply_faults(cluster, "stop", 0, 1, 2)
-    cluster.apply_fault("snapshot", "all")
-    copy_etcd_directories(cluster, "data", "snapshot")
-    cluster.apply_fault("restart", "all")
+    save_site(cluster)
     put_keys(cluster, LOST_KEYS[:lost_count])
     assert_contents(cluster, OLD_KEYS + LOST_KEYS[:lost_count])
     read_change_kinds(cluster)
 
     interrupt_index_server(cluster, action)
-    apply_monitor_faults(cluster, "kill")
-    for fault in ("power-loss", "rollback"):
-        apply_faults(cluster, fault, 0, 1, 2)
-    copy_etcd_directories(cluster, "snapshot", "data")
-    remove_map_backups(cluster)
-    apply_monitor_faults(cluster, "restart")
-    apply_faults(cluster, "restart", 0, 1, 2)
+    restore_site(cluster)
     keys = [*OLD_KEYS, *NEW_KEYS[:new_count], b"first"]
     put_keys(cluster, keys[len(OLD_KEYS):])
     cluster.apply_fault("restart", "index:0")
@@ -112,6 +121,27 @@ def test_whole_site_is_restored(start_cluster, action, lost_count, new_count):
         cluster.apply_fault(fault, "index:0")
     wait_until_current(cluster)
     assert_contents(cluster, keys)
+
+
+@pytest.mark.parametrize("action", ["none", "pause"])
+def test_running_server_undoes_an_abandoned_split(start_cluster, action):
+    cluster = start_cluster(nodes=3, groups=1, index_servers=1)
+    put_keys(cluster, OLD_KEYS)
+    save_site(cluster)
+    cluster.run("split", "--all", "--force")
+    put_keys(cluster, LOST_KEYS)
+    assert_contents(cluster, OLD_KEYS + LOST_KEYS)
+    assert read_metric(cluster, 0, "groups") == 2
+    pid = cluster.get_pid("index-0")
+
+    interrupt_index_server(cluster, action)
+    restore_site(cluster)
+    put_keys(cluster, NEW_KEYS)
+    cluster.apply_fault("resume", "index:0")
+    assert list_keys(cluster) == sorted(OLD_KEYS + NEW_KEYS)
+    wait_until(lambda: read_metric(cluster, 0, "groups") == 1, "the server follows the parent")
+    assert_contents(cluster, OLD_KEYS + NEW_KEYS)
+    assert cluster.get_pid("index-0") == pid
 
 
 def test_directories_of_two_slices_are_swapped(start_cluster):
