@@ -4,13 +4,14 @@ import os
 import time
 
 from cluster.bulk_client import count_codes, make_keys, run_requests
-from cluster.harness import TIMEOUT_S
+from cluster.harness import TIMEOUT_S, wait_until
 from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory
 from cluster.status_codes import NO_SPACE, OK
 
 PAYLOAD = os.urandom(4096)
 MISSED_PUT_COUNT = 1000
+ROUND_PUT_COUNT = 16
 
 
 def fill_cluster(client, key_size, data=PAYLOAD):
@@ -26,6 +27,23 @@ def put_until_refused(keys, put_object):
     assert set(results) <= {OK, NO_SPACE}, count_codes(results)
     stored_keys = set(results.get(OK, []))
     return [key for key in keys if key not in stored_keys]
+
+
+def are_logs_equal(cluster):
+    return len({member.get("last_index") for member in cluster.run_json("explain", 0)["members"]}) == 1
+
+
+def put_until_voter_refuses(cluster, keys, put_object):
+    """Puts `keys` until the record credit of a voter of group 0 stops them, and leaves that voter with every record.
+
+    Rule K exempts a voter that is behind or waits for its checkpoint, so unpaced puts can overrun a small disk.
+    """
+    for start in range(0, len(keys), ROUND_PUT_COUNT):
+        refused_keys = put_until_refused(keys[start:start + ROUND_PUT_COUNT], put_object)
+        wait_until(lambda: are_logs_equal(cluster), "every member has the last entry")
+        if refused_keys:
+            return
+    raise AssertionError(f"none of {len(keys)} puts was refused")
 
 
 def put_past_full_voter(cluster, node, keys, put_object):

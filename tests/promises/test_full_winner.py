@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster.bulk_client import BulkClient, make_keys
-from cluster.full_stores import put_past_full_voter, put_until_refused
+from cluster.full_stores import put_past_full_voter, put_until_voter_refuses
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from promises.clients import NativeClient
@@ -46,12 +46,23 @@ def test_primary_pauses_beside_a_full_successor_without_monitors(start_cluster):
     assert_promise(all(reply.outcome is Outcome.OK for reply in replies), replies)
 
 
+def wait_for_serving_primary(cluster):
+    """A false takeover may have moved the primary, and the map shows that only a second later."""
+
+    def get_settled_report():
+        report = cluster.run_json("explain", 0)
+        descriptions = {member["node"]: member.get("description") for member in report["members"]}
+        return descriptions[report["primary"]] == "primary, serving" and report
+
+    return wait_until(get_settled_report, "the map's primary serves")["primary"]
+
+
 def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary, misses_puts):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.wait_until_clean()
     row = cluster.run_json("locate", "key")
-    primary = row["primary"]
-    _, third_voter = [node for node in row["voters"] if node != primary]
+    third_voter = row["voters"][2]  # It stays the third voter if a takeover moves the primary to its successor.
+    assert row["primary"] != third_voter
     apply_faults(cluster, "fill-disk", third_voter)
     with contextlib.closing(NativeClient(cluster.config_path, 5_000)) as client:
         with BulkClient(cluster) as bulk_client:
@@ -61,8 +72,9 @@ def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary, m
             if misses_puts:
                 put_past_full_voter(cluster, third_voter, make_keys(600, 1000), put)
             else:
-                assert put_until_refused(make_keys(600, 1000), put)
-        wait_until(lambda: cluster.run_json("locate", "key")["primary"] == primary, "the hand-back after any takeover")
+                put_until_voter_refuses(cluster, make_keys(600, 1000), put)
+        primary = wait_for_serving_primary(cluster)
+        assert primary != third_voter
         apply_monitor_faults(cluster, "kill")
         cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60_000)
         time.sleep(0.5)  # The node reads its injected faults periodically.

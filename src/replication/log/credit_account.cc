@@ -64,6 +64,7 @@ void CreditAccount::UpdateDebts() {
     debt.mark_index = last_index;
     debt.mark_time = replica_.now();
     debt.has_reached_mark = was_charged;
+    debt.is_mark_inherited = false;
     return false;
   });
   for (const Progress& voter : replicator_.members()) {
@@ -74,7 +75,8 @@ void CreditAccount::UpdateDebts() {
                       .peer = &peer->second,
                       .mark_index = last_index,
                       .mark_time = replica_.now(),
-                      .has_reached_mark = voter.durable_index >= last_index});
+                      .has_reached_mark = voter.durable_index >= last_index,
+                      .is_mark_inherited = last_index <= replicator_.first_index()});
   }
 }
 
@@ -124,9 +126,14 @@ CreditAccount::Answer CreditAccount::CheckRecordHolders(SpaceCost cost) const {
   Answer answer = Answer::kGranted;
   if (KASKADE_PLANTED_BUG("ignore_record_credit")) return answer;
   for (const Debt& debt : debts_) {
-    if (!debt.has_reached_mark || IsOverdue(debt) || !Contains(replica_.row().targets, debt.member.node)) continue;
+    if (IsOverdue(debt) || !Contains(replica_.row().targets, debt.member.node)) continue;
     if (debt.peer->notice.space == SpaceState::kNormal) continue;
-    answer = std::max(answer, CheckVoter(*replicator_.FindProgress(debt.member), SpaceUse::kNewRecord, cost));
+    // At the start of a term it may lack only the entries that were in flight, so puts wait until it is overdue.
+    const Answer worst = debt.has_reached_mark    ? Answer::kDenied
+                         : debt.is_mark_inherited ? Answer::kLater
+                                                  : Answer::kGranted;
+    const Answer voter_answer = CheckVoter(*replicator_.FindProgress(debt.member), SpaceUse::kNewRecord, cost);
+    answer = std::max(answer, std::min(worst, voter_answer));
   }
   return answer;
 }

@@ -36,7 +36,8 @@ class CreditAccount {
     SpaceCost unmarked;
     LogIndex mark_index = 0;
     TimePoint mark_time;
-    bool has_reached_mark = false;  // At least once, so it lacks no entry that was not charged.
+    bool has_reached_mark = false;   // At least once, so it lacks no entry that was not charged.
+    bool is_mark_inherited = false;  // `mark_index` precedes every write of this term.
   };
 
   const Debt* FindDebt(Member member) const;

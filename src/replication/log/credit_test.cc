@@ -81,6 +81,19 @@ TEST_F(CreditTest, SmallVoterKeepsEveryRecordAndSoRemainsAReplica) {
   EXPECT_EQ(Delete("old"), ReplyCode::kOk);
 }
 
+TEST_F(CreditTest, NewPrimaryWaitsForTheFirstReplyOfASmallVoter) {
+  LimitFreeBytes({2}, kReserveBytes);
+  ASSERT_GT(PutUntilRefused(500), 10);
+  cluster_.SetFilter([](NodeId sender, NodeId, const Message& message) {
+    return sender == 2 && std::holds_alternative<AppendReply>(message);
+  });
+  cluster_.Appoint(1);
+  cluster_.RunFor(100ms);
+  EXPECT_EQ(Put("delayed", 1), ReplyCode::kOverloaded);
+  cluster_.RunFor(3s);
+  EXPECT_EQ(Put("overdue", 1), ReplyCode::kOk);
+}
+
 TEST_F(CreditTest, SmallVoterThatIsBeingReplacedStopsNoPut) {
   LimitFreeBytes({2}, kReserveBytes);
   cluster_.Crash(3);
