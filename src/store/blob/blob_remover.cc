@@ -2,6 +2,7 @@
 
 #include "store/blob/pack_store.h"
 #include "store/blob/stored_blobs.h"
+#include "store/disk/arithmetic.h"
 
 namespace kaskade {
 namespace {
@@ -77,8 +78,13 @@ TimePoint BlobRemover::ExpireBlobs(std::deque<QueuedBlob>& queue, TimePoint now)
     if (IsBatchFull()) return kNever;
     QueuedBlob queued = queue.front();
     const bool retains_too_much = queue.size() > kMaxRetainedCount || 2 * released_bytes_ > space_.available_bytes();
+    // While removals lag, ending the retention of further blobs frees no space sooner.
+    const uint64_t retained_bytes = released_bytes_ - removing_bytes_;
+    const uint64_t expected_bytes =
+        std::max(space_.available_bytes(), SubtractOrZero(space_.GetRecoverableBytes(), retained_bytes));
+    const bool is_short = expected_bytes < 2 * space_.reserve_bytes() || space_.IsShortOfInodes();
     // Writers could otherwise reach the reserve before a removal that starts there has ended.
-    const bool ends_retention = space_.IsShort() || released_bytes_ > 2 * space_.available_bytes();
+    const bool ends_retention = is_short || retained_bytes > 2 * expected_bytes;
     if (now < queued.deadline && !ends_retention && !(is_unused_queue && retains_too_much)) return queued.deadline;
     if (queued.sequence > state_.journal->durable_sequence()) {
       state_.journal->RequestSync();
@@ -93,11 +99,11 @@ TimePoint BlobRemover::ExpireBlobs(std::deque<QueuedBlob>& queue, TimePoint now)
       released_bytes_ -= queued.size;
       unclaimed_bytes_ += queued.size;
       unclaimed_blobs_[queued.key.instance].emplace(queued.sequence, queued);
-    } else if ((std::exchange(blob->was_read, false) && !space_.IsShort()) || use_counts_.contains(queued.key) ||
+    } else if ((std::exchange(blob->was_read, false) && !is_short) || use_counts_.contains(queued.key) ||
                (blob->needs_search && blob->sequence > state_.searched_sequence)) {
       RenewRetention(queued, now);
     } else if (now < queued.deadline &&
-               (queued.is_in_use ? !space_.IsShort() : queued.size > kMaxPackedBlobSize && !ends_retention)) {
+               (queued.is_in_use ? !is_short : queued.size > kMaxPackedBlobSize && !ends_retention)) {
       // It takes several reads, and the next keep-alive of a paused download may come seconds after the release.
       used_queue_.push_back(queued);
     } else {
@@ -105,6 +111,7 @@ TimePoint BlobRemover::ExpireBlobs(std::deque<QueuedBlob>& queue, TimePoint now)
       on_removal_(queued.key);
       next_batch_.keys.push_back(queued.key);
       next_batch_.bytes += queued.size;
+      removing_bytes_ += queued.size;
       if (!state_.context.packs->FindSize(queued.key)) {
         next_batch_.file_bytes += std::max(queued.size, kMinChargedFileBytes);
       }
@@ -133,6 +140,7 @@ TimePoint BlobRemover::StartBatch(TimePoint now) {
       [this, batch](Duration duration) {
         batch_pause_ = kBusyIntervalFactor * duration;
         released_bytes_ -= batch->bytes;
+        removing_bytes_ -= batch->bytes;
         removed_keys_ = batch->keys;
       });
   return now;

@@ -62,6 +62,7 @@ class BlobRemover {
   std::map<BlobKey, size_t> use_counts_;
   std::vector<std::function<void()>> waiters_;
   uint64_t released_bytes_ = 0;
+  uint64_t removing_bytes_ = 0;  // The part of `released_bytes_` that is in the running or the next batch.
   uint64_t unclaimed_bytes_ = 0;
   std::map<GroupInstance, std::multimap<Sequence, QueuedBlob>> unclaimed_blobs_;  // Their retention has ended.
 

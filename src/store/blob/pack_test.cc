@@ -91,8 +91,9 @@ class PackTest : public StoreFixture {
   void Delete(LogIndex key) { store_.AppendAndApply(0, MakeDelete(++last_index_, std::to_string(key))); }
 
   Chunk ReadForSending(LogIndex key) {
-    return *store_.Await<Result<Chunk>>(
-        [&](auto done) { store_->ReadBlobUnverified(0, {1, key}, nullptr, 0, kBlobSize, done); });
+    return *store_.Await<Result<Chunk>>([&](auto done) {
+      store_->ReadBlobUnverified(0, {1, key}, nullptr, 0, kBlobSize, done);
+    });
   }
 
   // Returns the keys whose payloads are not intact.
@@ -159,7 +160,7 @@ class PackTest : public StoreFixture {
   uint64_t CountAllocatedBytes() const {
     uint64_t bytes = 0;
     for (const fs::path& path : ListFiles(GetLayout().packs())) {
-      struct stat attributes{};
+      struct stat attributes {};
       if (::stat(path.c_str(), &attributes) == 0) bytes += attributes.st_blocks * 512;
     }
     return bytes;
@@ -600,6 +601,23 @@ TEST_F(PackTest, BlobOfSeveralChunksKeepsItsRetentionWhileSmallerOnesGoEarly) {
   const uint64_t allocated_bytes = CountAllocatedBytes();
   ASSERT_TRUE(store_.WaitUntil([&] { return CountAllocatedBytes() + 4 * kMaxPackedBlobSize < allocated_bytes; }));
   EXPECT_TRUE(IsBlobIntact(large_put.record));
+}
+
+TEST_F(PackTest, SlowRemovalsEndTheRetentionOfNoFurtherBlob) {
+  options_.capacity_bytes = 64 << 20;
+  options_.blob_retention = 1000h;
+  Reopen();
+  constexpr uint64_t kSize = 2 * kMaxPackedBlobSize;
+  for (int count = 0; count < 24; ++count) Put(1, kSize);
+  const LogEntry last_put = MakeNextPut(kSize);
+  ASSERT_TRUE(StoreBlobs({last_put}).ok());
+  store_.AppendAndApply(0, last_put);
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetStatistics().available_bytes < 8 * kSize; }));
+  const std::lock_guard lock(file_system_->removal_mutex);
+  for (LogIndex key = 1; key <= 25; ++key) Delete(key);
+  store_.Sync();
+  ASSERT_TRUE(store_.WaitUntil([&] { return file_system_->removal_count != 0; }));
+  EXPECT_TRUE(IsBlobIntact(last_put.record));
 }
 
 TEST(PackModelTest, PagesAreUsedSpareOrHolesAsInAPlainArray) {
