@@ -23,16 +23,6 @@ def read_bucket(s3, bucket):
     return {key: s3.get_object(Bucket=bucket, Key=key)["Body"].read() for key in keys}
 
 
-def wait_for_purge(source, cursor_path):
-    def is_purged():
-        source.put_object("filler", b"")
-        return b"rescan" in source.run("changes", f"s3://{BUCKET}", "--print-cursor", "--cursor", cursor_path).stdout
-
-    wait_until(is_purged, "the purge")
-    source.put_object("filler", b"")  # Its append takes the purge horizon to the followers, which may serve the pages.
-    source.wait_until_clean()
-
-
 @pytest.fixture
 def source(start_cluster):
     """One group, which keeps a tombstone for one entry."""
@@ -59,8 +49,17 @@ def run_mirror(source, endpoint, bucket, tmp_path):
         command += [f"--{name}-profile", name, f"--{name}-endpoint", site.url]
     environment = {**os.environ, "AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "credentials")}
 
-    def run_once(before_transfers=lambda: None, omits_deletes=False):
-        lines = source.run("changes", f"s3://{BUCKET}", "--json", "--print-cursor", "--cursor", tmp_path / "cursor")
+    def read_changes():
+        return source.run("changes", f"s3://{BUCKET}", "--json", "--print-cursor", "--cursor", tmp_path / "cursor")
+
+    def read_rescan():
+        """Any member may serve the pages, and each learns of a purge at its own time."""
+        source.put_object("filler", b"")
+        lines = read_changes()
+        return b"rescan" in lines.stdout and lines
+
+    def run_once(before_transfers=lambda: None, omits_deletes=False, awaits_purge=False):
+        lines = wait_until(read_rescan, "the purge") if awaits_purge else read_changes()
         if omits_deletes:
             lines.stdout = re.sub(rb'(?m)^.*"change":"delete".*\n', b"", lines.stdout)
         before_transfers()
@@ -86,7 +85,7 @@ def test_changes_have_s3_names_and_a_multipart_object_is_one(s3_cluster, s3, buc
     assert [line for line in lines if ".s3/" in line or "unfinished" in line] == []
 
 
-def test_copy_follows_writes_and_deletes_what_it_missed(source, run_mirror, s3, bucket, tmp_path):
+def test_copy_follows_writes_and_deletes_what_it_missed(source, run_mirror, s3, bucket):
     client = Endpoint.from_cluster(source).create_client()
     for key in "abcd":
         client.put_object(Bucket=BUCKET, Key=key, Body=key.encode(), ContentType="video/mp4")
@@ -96,21 +95,20 @@ def test_copy_follows_writes_and_deletes_what_it_missed(source, run_mirror, s3, 
 
     client.put_object(Bucket=BUCKET, Key="a", Body=b"new")
     client.delete_object(Bucket=BUCKET, Key="b")
-    wait_for_purge(source, tmp_path / "cursor")
-    kinds, _ = run_mirror()
+    kinds, _ = run_mirror(awaits_purge=True)
     assert "rescan" in kinds
     assert read_bucket(s3, bucket) == {"a": b"new", "c": b"c", "d": b"d"}
 
 
-def test_copy_deletes_a_key_that_existed_again_when_its_first_delete_arrived(source, run_mirror, s3, bucket, tmp_path):
+def test_copy_deletes_a_key_that_existed_again_when_its_first_delete_arrived(source, run_mirror, s3, bucket):
     client = Endpoint.from_cluster(source).create_client()
     client.put_object(Bucket=BUCKET, Key="key", Body=b"first")
     run_mirror()
     client.delete_object(Bucket=BUCKET, Key="key")
     run_mirror(before_transfers=lambda: client.put_object(Bucket=BUCKET, Key="key", Body=b"second"))
     client.delete_object(Bucket=BUCKET, Key="key")
-    wait_for_purge(source, tmp_path / "cursor")
-    kinds, _ = run_mirror(omits_deletes=True)  # A rescan shows a purged tombstone until the store has dropped it.
+    # A rescan shows a purged tombstone until the store has dropped it.
+    kinds, _ = run_mirror(omits_deletes=True, awaits_purge=True)
     assert "rescan" in kinds and "delete" not in kinds
     assert read_bucket(s3, bucket) == {}
 
