@@ -91,9 +91,8 @@ class PackTest : public StoreFixture {
   void Delete(LogIndex key) { store_.AppendAndApply(0, MakeDelete(++last_index_, std::to_string(key))); }
 
   Chunk ReadForSending(LogIndex key) {
-    return *store_.Await<Result<Chunk>>([&](auto done) {
-      store_->ReadBlobUnverified(0, {1, key}, nullptr, 0, kBlobSize, done);
-    });
+    return *store_.Await<Result<Chunk>>(
+        [&](auto done) { store_->ReadBlobUnverified(0, {1, key}, nullptr, 0, kBlobSize, done); });
   }
 
   // Returns the keys whose payloads are not intact.
@@ -160,7 +159,7 @@ class PackTest : public StoreFixture {
   uint64_t CountAllocatedBytes() const {
     uint64_t bytes = 0;
     for (const fs::path& path : ListFiles(GetLayout().packs())) {
-      struct stat attributes {};
+      struct stat attributes{};
       if (::stat(path.c_str(), &attributes) == 0) bytes += attributes.st_blocks * 512;
     }
     return bytes;
