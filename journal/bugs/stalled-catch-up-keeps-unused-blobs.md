@@ -15,9 +15,11 @@
 
 Blobs that no client has discarded expire after 5 minutes, so in 4 of 8 runs the voter followed the log but was complete only then.
 
-**Open.** A release must commit. If another voter fails first, that needs the full one, and the group commits nothing. The same tester found this; `tests/promises/test_unused_blobs_beside_down_voter.py` is expected to fail.
-No fix has been tried: without a commit, a later write could use the freed blob.
-Another such tester found that the last condition also keeps the blob of a discarded entry, which only the end of the catch-up drops. That replica stays behind, which is less harmful than the loss;
+**A second case.** A release must commit. If another voter failed first, that needed the full one, and the group committed nothing. The same tester found this (`tests/promises/test_unused_blobs_beside_down_voter.py`).
+We had thought that without a commit a later write could use the freed blob. That is wrong for a blob that its client has discarded: `UploadOperation` sends either the discard or the write, also in release 34df209.
+A node now deletes such a blob at once, as it did an incomplete one. The test failed in 4 of 8 runs before, and in 0 of 8 after. The blobs of a client that crashes, or whose write times out, still need a committed release.
+
+**Open.** Another such tester found that the last condition also keeps the blob of a discarded entry, which only the end of the catch-up drops. That replica stays behind, which is less harmful than the loss;
 `tests/promises/test_truncated_blob_of_own_tail.py` is expected to fail.
 
 **Also open.** Expiry times are only in memory, so a node that restarts within every 5 minutes asks for no release. In one run by a model tester, a node that restarted every 3 minutes still had its unused blobs

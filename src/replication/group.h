@@ -55,7 +55,6 @@ class Group {
   // quarantined first. Otherwise it asks for the release again once that is so.
   bool PrepareDeletion();
   void Sweep();
-  void ExpireBlob(RequestId blob) { staged_blobs_.Expire(blob); }
   TimePoint Poll();
   // Whether Poll must be called when the store's durable sequence advances.
   bool IsAwaitingSync() const { return replica_.IsAwaitingSync(); }

@@ -17,7 +17,7 @@ inline StageRequest MakeSizeQuery(const RequestHeader& header, RequestId blob) {
 
 inline bool IsSizeQuery(const StageRequest& request) { return request.chunk.size() == 0 && !request.digest; }
 
-// Deletes the blob unless it is complete. It needs no reply.
+// Deletes the blob. It needs no reply. Requires: the client has not sent the write of the blob, and never will.
 inline StageRequest MakeDiscardRequest(const RequestHeader& header, RequestId blob) {
   return {.header = header, .blob = blob, .digest = kDiscardDigest};
 }

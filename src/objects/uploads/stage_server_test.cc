@@ -102,13 +102,14 @@ TEST_F(StageServerTest, ChunkThatArrivesAfterTheDiscardIsNotStaged) {
   EXPECT_EQ(GetStagedSize(1), 0);
 }
 
-TEST_F(StageServerTest, DiscardReleasesACompleteBlob) {
+TEST_F(StageServerTest, DiscardDeletesACompleteBlobWithoutAQuorum) {
   StageRequest request = MakeRequest(10);
   request.digest = {chunk_.size(), chunk_.crc32c};
   Send(1, request);
   ASSERT_TRUE(cluster_.GetStore(1).HasCompleteBlob(0, kBlob));
+  for (const NodeId node : {0, 2}) cluster_.Crash(node);
   Send(1, MakeDiscardRequest({}, kBlob));
-  WaitForRelease();
+  cluster_.GetStore(1).RunBackgroundWork();
   EXPECT_FALSE(cluster_.GetStore(1).HasCompleteBlob(0, kBlob));
 }
 

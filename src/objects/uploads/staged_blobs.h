@@ -15,8 +15,6 @@ class StagedBlobs {
   void HandleRequest(const BlobRequest& request);
   // Asks the primary to release the blobs older than GroupOptions::blob_expiry, provided that this member `is_serving`.
   void ExpireUnused(bool is_serving);
-  // Has the next ExpireUnused treat `blob` as old enough.
-  void Expire(RequestId blob) { expiries_[blob].time = replica_.now(); }
 
  private:
   struct Expiry {

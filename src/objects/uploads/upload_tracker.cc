@@ -34,7 +34,7 @@ void UploadTracker::DiscardBlob(GroupId group, RequestId blob) {
   if (groups_.Find(group) == nullptr) return;
   uploads_.erase({group, blob});
   if (discard_times_.size() < kMaxEntryCount) discard_times_[{group, blob}] = context_.clock.now;
-  DeleteIncompleteBlob({group, blob});
+  DeleteDiscardedBlob({group, blob});
 }
 
 void UploadTracker::ForkGroup(GroupId parent, std::span<const GroupId> leaves) {
@@ -57,6 +57,18 @@ void UploadTracker::DeleteIncompleteBlob(const BlobKey& key) {
   context_.store.CompleteBlob(group, blob, kDiscardDigest.size, kDiscardDigest.crc32c, [](const Status&) {});
 }
 
+// A client discards only an upload whose write it never sends, so no entry can use the blob and none must release it.
+void UploadTracker::DeleteDiscardedBlob(const BlobKey& key) {
+  const auto [group, blob] = key;
+  Store& store = context_.store;
+  if (groups_.Find(group) == nullptr) return;
+  if (!store.HasCompleteBlob(group, blob)) return DeleteIncompleteBlob(key);
+  if (!store.HasCredit(SpaceUse::kDelete)) return;
+  KASKADE_COVER("upload tracker: delete a complete blob");
+  store.ReleaseUnusedBlob(group, blob);
+  store.RequestSync();
+}
+
 void UploadTracker::ReleaseAbandonedBlobs() {
   const TimePoint now = context_.clock.now;
   const Duration timeout = context_.options.abandoned_blob_timeout;
@@ -64,10 +76,8 @@ void UploadTracker::ReleaseAbandonedBlobs() {
     return now >= item.second.request_time + timeout && ReleaseIfAbandoned(item.first, item.second);
   });
   std::erase_if(close_times_, [&](const auto& item) { return now >= item.second + kCloseRetentionFactor * timeout; });
-  // Only a log entry releases a complete blob.
-  for (const auto& [key, discard_time] : discard_times_) {
-    if (Group* group = groups_.Find(key.first)) group->ExpireBlob(key.second);
-  }
+  // The blob may have become complete after its discard, or the store may have been paused.
+  for (const auto& [key, discard_time] : discard_times_) DeleteDiscardedBlob(key);
   std::erase_if(discard_times_, [&](const auto& item) { return now >= item.second + timeout; });
 }
 

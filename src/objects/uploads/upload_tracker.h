@@ -42,6 +42,7 @@ class UploadTracker {
   // Returns whether `upload` needs no more tracking.
   bool ReleaseIfAbandoned(const BlobKey& key, const Upload& upload);
   void DeleteIncompleteBlob(const BlobKey& key);
+  void DeleteDiscardedBlob(const BlobKey& key);
 
   NodeContext& context_;
   GroupTable& groups_;
