@@ -116,7 +116,7 @@ inline copy_record(node, source) {
 
 inline catch_up(node, source) {
   if
-  :: horizon[source] > applied[node] -> record[node] = record[source] /* A rebuild. */
+  :: horizon[source] > applied[node] -> assert(!HAS(voters, node)); record[node] = record[source] /* A rebuild. */
   :: else -> copy_record(node, source)
   fi;
   applied[node] = applied[source];
@@ -124,6 +124,29 @@ inline catch_up(node, source) {
   :: !KEEPS_TOMBSTONES(node) -> raise_horizon(node, horizon[source])
   :: else
   fi;
+  check_copies()
+}
+
+/* A copy without a record of the key may leave out a tombstone that all others have applied. */
+#ifdef DROP_OTHERS_AT_TOMBSTONE
+#define HAS_APPLIED(member, index, node) true
+#else
+#define HAS_APPLIED(member, index, node) (member == node || applied[member] >= index)
+#endif
+#define MAY_OMIT(node, source)                                                                           \
+  (MAY_CATCH_UP(node, source) && horizon[source] <= applied[node] &&                                     \
+   record[node] == 0 && !IS_LOG_ONLY(node) && HAS(deletes, record[source]) &&                            \
+   record[source] > applied[node] && record[source] <= applied[source] &&                                \
+   HAS_APPLIED(0, record[source], node) && HAS_APPLIED(1, record[source], node) &&                       \
+   (!HAS(voters, 3) || HAS_APPLIED(3, record[source], node)) &&                                          \
+   (!has_joined || HAS_APPLIED(STAND_IN, record[source], node)))
+
+inline omit_tombstone(node, source) {
+  applied[node] = applied[source];
+  raise_horizon(node, horizon[source]);
+#ifndef DROP_OMITTED_HORIZON
+  raise_horizon(node, record[source]);
+#endif
   check_copies()
 }
 
@@ -241,6 +264,7 @@ active [4] proctype Member() {
   FOUR_OPTIONS(MAY_COMMIT, commit_other_key)
   FOUR_OPTIONS(MAY_CATCH_UP, copy_record)
   FOUR_OPTIONS(MAY_CATCH_UP, catch_up)
+  FOUR_OPTIONS(MAY_OMIT, omit_tombstone)
   FOUR_OPTIONS(MAY_JOIN, join_log)
   FOUR_OPTIONS(MAY_READ_PAGE, read_page)
   :: d_step { EXISTS(node) && applied[node] < last_index -> apply_entry(node); check_copies() }

@@ -6,14 +6,14 @@
 
 **Fix.** Each page of a catch-up raises the member's horizon to that of its source, up to its own commit index. The last page did that already.
 
-**Open.** A voter with less space than the others can still be unable to hold the tombstones after its commit index. It then stays behind, and nobody purges them.
+**A second case.** A voter with less space than the others could be unable to hold the tombstones after its commit index. It stayed behind, and nobody purged them.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
 | Make it a learner | [Was undone](stuck-voter-causes-epoch-loop.md) |
-| Skip the tombstones of keys that it lacks, and raise its own horizon past them | That horizon could pass the commit index of another voter, which would have to give up its position. The member cannot learn that index from a page. |
-| Let the horizon pass it, and have it erase unlisted records without giving up its position | Considered, not built. It changes a safety rule, and a voter of 0244dab would give up its position. |
+| Let the horizon pass it, and have it erase unlisted records without giving up its position | Not built. It changes a safety rule, and a voter of 0244dab would give up its position. |
+| Omit the tombstones of keys that it lacks, and raise its own horizon past them | First rejected, since that horizon could pass the commit index of another voter, which no page tells. [Built](../space-credits.md#omitted-tombstones) once the appends told it. |
 
 **Cost.** None.
 
-**Tests.** `WriteLimitTest.FollowerPurgesTombstonesWhileItSkipsPuts`, and `tests/cluster/test_tombstone_purge.py`: its first test is a long scenario, and its second shows the open case.
+**Tests.** `WriteLimitTest.FollowerPurgesTombstonesWhileItSkipsPuts`, and `tests/cluster/test_tombstone_purge.py`: its first test is a long scenario, and its second shows the second case.

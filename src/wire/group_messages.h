@@ -36,7 +36,7 @@ struct Append {
   std::vector<LogEntry> entries;
   LogIndex commit_index = 0;
   LogIndex base_index = 0;       // The primary can resend only entries after this index.
-  LogIndex retention_index = 0;  // All live members hold the entries through this index.
+  LogIndex retention_index = 0;  // All live members hold these entries, or all other voters have applied them durably.
   LogIndex purge_horizon = 0;
   VoterSet pending_voters;    // Rule V: the mark of a change of `header.row_version`, or empty.
   uint64_t confirmation = 0;  // A counter that the reply repeats.

@@ -2,7 +2,6 @@
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.full_stores import delete_objects, wait_for_promise
-from cluster.known_issues import mark_known_issue
 from cluster.status_codes import OK
 from promises.markers import requires_rounds
 
@@ -32,7 +31,6 @@ def test_equal_nodes_purge_their_tombstones(start_cluster):
     wait_until_no_node_is_full(cluster)
 
 
-@mark_known_issue("a voter without space for the tombstones holds the purge horizon", is_certain=False)
 def test_smaller_voter_catches_up_with_an_empty_group(start_cluster):
     cluster = start_cluster(nodes=3, groups=1, eviction_delay_ms=60_000)
     cluster.apply_fault("stop", "node:2")

@@ -187,7 +187,10 @@ void CatchUp::Finish(GroupSnapshot snapshot) {
     if (!was_rebuilding) snapshot.purge_horizon = std::max(snapshot.purge_horizon, log.purge_horizon());
     // The source still had the tombstones after this copy's cursor.
     if (!was_rebuilding && log.keeps_tombstones) snapshot.purge_horizon = log.purge_horizon();
+    const bool has_omitted_tombstones = !was_rebuilding && installer_.PurgeOmittedTombstones(snapshot);
     log.InstallSnapshot(snapshot);
+    // Another member must not take that horizon while a crash can put this one behind it.
+    if (has_omitted_tombstones) replica_.RequireSync();
     if (was_rebuilding) {
       EraseForkMark(replica_.context.store, replica_.group);
       EraseLogOnlyState(replica_);

@@ -17,6 +17,8 @@ class CatchUp {
   // `payloads` are those of a RefillReply, or none.
   void HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads = {});
   TimePoint Poll();
+  // See RecordInstaller::RaisePurgeLimit.
+  void RaisePurgeLimit(LogIndex index) { installer_.RaisePurgeLimit(index); }
 
   bool IsDone() const { return state_ == State::kDone; }
   bool has_skipped_records() const { return installer_.has_skipped_records(); }

@@ -8,6 +8,7 @@
 #include "replication/catch_up/page_server.h"
 #include "replication/catch_up/skip_mark.h"
 #include "store/salvaged_position.h"
+#include "store/time_floor.h"
 #include "store/unproven_versions.h"
 
 namespace kaskade {
@@ -48,7 +49,9 @@ Outcome RecordInstaller::InstallPage(const CatchUpReply& page, const PackedPaylo
     // The records that do not fit yet may need that space.
     if (is_rebuilding)
       replica_.context.store.DropUnclaimedPayloads(replica_.group, previous_index, record.position.index - 1);
-    if (!InstallRecord(record, received[index], IsLastOfIndex(page.records, index))) return Outcome::kStorePaused;
+    if (!OmitTombstone(record, page.snapshot.applied.index) &&
+        !InstallRecord(record, received[index], IsLastOfIndex(page.records, index)))
+      return Outcome::kStorePaused;
     // Past its applied index, the source may itself have skipped a put.
     if (has_skipped_records_ && record.position.index <= page.snapshot.applied.index) ApplyBlobRelease(record);
   }
@@ -60,6 +63,31 @@ Outcome RecordInstaller::InstallPage(const CatchUpReply& page, const PackedPaylo
 bool HasSpaceForRecords(const Replica& replica, bool urgent) {
   const bool is_needed = urgent || !IsQuorum(replica.ListOtherLiveNodes(replica.row().voters).size());
   return replica.context.store.HasCredit(is_needed ? SpaceUse::kUrgent : SpaceUse::kRecord);
+}
+
+// The store does not change, so an interrupted catch-up leaves nothing to undo.
+bool RecordInstaller::OmitTombstone(const ObjectRecord& record, LogIndex source_applied_index) {
+  const GroupLog& log = replica_.log;
+  Store& store = replica_.context.store;
+  const LogIndex index = record.position.index;
+  if (record.kind != EntryKind::kDelete || index <= log.last().index ||
+      index > std::min(purge_limit_, source_applied_index) || IsRebuilding(log) || log.keeps_tombstones ||
+      store.HasCredit(SpaceUse::kRetention))
+    return false;
+  // The tail may still be applied before the last page.
+  if (log.FindUncommitted(record.key) != nullptr || store.Lookup(replica_.group, record.key)) return false;
+  KASKADE_COVER("catch-up: omit a tombstone");
+  omitted_index_ = std::max(omitted_index_, index);
+  if (IsPlausibleTimeFloor(record.modified_unix_us, replica_.context.clock.unix_us))
+    omitted_unix_us_ = std::max(omitted_unix_us_, record.modified_unix_us);
+  return true;
+}
+
+bool RecordInstaller::PurgeOmittedTombstones(GroupSnapshot& snapshot) {
+  if (omitted_index_ == 0 || KASKADE_PLANTED_BUG("omit_tombstones_without_horizon")) return false;
+  RaiseTimeFloor(replica_.context.store, replica_.group, omitted_unix_us_, replica_.context.clock.unix_us);
+  snapshot.purge_horizon = std::max(snapshot.purge_horizon, omitted_index_);
+  return true;
 }
 
 bool RecordInstaller::ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const {

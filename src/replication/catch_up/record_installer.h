@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -32,6 +33,11 @@ class RecordInstaller {
   // Call before the log gives up its position. After rule X, its tail may hold the last copy of a payload.
   void KeepTailPayloads() { dropped_tail_ = replica_.log.CopyUnappliedEntries(); }
   void StartPass() { has_skipped_records_ = false; }
+  // Lets a store that is short of space omit tombstones. Requires: `index` is at most the end of this member's log, or
+  // every other voter has durably applied it.
+  void RaisePurgeLimit(LogIndex index) { purge_limit_ = std::max(purge_limit_, index); }
+  // Raises the time floor and the horizon of `snapshot` as a purge of those would have. Returns whether there are any.
+  bool PurgeOmittedTombstones(GroupSnapshot& snapshot);
 
   // In this pass, which then goes on with the records that free space.
   bool has_skipped_records() const { return has_skipped_records_; }
@@ -39,6 +45,8 @@ class RecordInstaller {
  private:
   Outcome EraseUnlistedRecords(const CatchUpReply& page);
   Outcome SecureReplacedRecords(const CatchUpReply& page);
+  // Returns false unless `record` is a tombstone that no member needs and that the store has no space to retain.
+  bool OmitTombstone(const ObjectRecord& record, LogIndex source_applied_index);
   // Returns false if the store is paused.
   bool InstallRecord(const ObjectRecord& record, const Bytes& payload, bool is_last_of_index);
   // Whether this store holds the payload of `record`, and would free it if the record were skipped.
@@ -50,6 +58,9 @@ class RecordInstaller {
   Replica& replica_;
   const bool urgent_;
   bool has_skipped_records_ = false;
+  LogIndex purge_limit_ = 0;
+  LogIndex omitted_index_ = 0;  // The highest index and time among the omitted tombstones.
+  uint64_t omitted_unix_us_ = 0;
   std::optional<DropGuard> drop_guard_;  // From the first page of a rebuild on.
   // The unused blobs at the first skip of the pass, by their release key. No skipped record or entry uses one.
   std::map<std::string, RequestId> releasable_blobs_;

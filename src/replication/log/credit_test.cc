@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "replication/quarantine/quarantine.h"
+#include "store/time_floor.h"
 #include "support/node/scripted_cluster.h"
 
 namespace kaskade {
@@ -107,6 +108,42 @@ TEST_F(CreditTest, SmallVoterThatHasMissedRecordsStopsNoPut) {
   cluster_.Restart(2);
   LimitFreeBytes({2}, kReserveBytes / 4);
   EXPECT_EQ(Put("new"), ReplyCode::kOk);
+}
+
+TEST_F(CreditTest, SmallVoterOmitsTheTombstonesThatOnlyItLacks) {
+  cluster_.RunFor(5s);
+  cluster_.Crash(2);
+  ASSERT_EQ(Delete("old"), ReplyCode::kOk);
+  std::string key;
+  for (int index = 0; index < 300; ++index) {
+    key = std::string(500, 'k') + std::to_string(index);
+    ASSERT_EQ(Put(key), ReplyCode::kOk);
+    ASSERT_EQ(Delete(key), ReplyCode::kOk);
+  }
+  const ObjectRecord tombstone = cluster_.GetStore(0).Lookup(0, key).value().record;
+  for (const char* later_key : {"first", "second"}) ASSERT_EQ(Put(later_key), ReplyCode::kOk);
+  cluster_.Restart(2);
+  LimitFreeBytes({2}, 2 * kReserveBytes);
+
+  MemoryStore& store = cluster_.GetStore(2);
+  EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
+  EXPECT_FALSE(store.Lookup(0, key));
+  EXPECT_TRUE(store.ScanByKey(0, "old", "", 1).empty());
+  EXPECT_EQ(store.GetDurableImage().FindGroup(0)->snapshot.purge_horizon, tombstone.position.index);
+  EXPECT_EQ(LoadTimeFloor(store, 0, tombstone.modified_unix_us), tombstone.modified_unix_us);
+}
+
+TEST_F(CreditTest, SmallVoterKeepsATombstoneThatAnotherVoterHasNotApplied) {
+  cluster_.Crash(2);
+  ASSERT_EQ(Put("deleted"), ReplyCode::kOk);
+  ASSERT_EQ(Delete("deleted"), ReplyCode::kOk);
+  const LogIndex applied_index = cluster_.GetStore(1).GetDurableImage().FindGroup(0)->snapshot.applied.index;
+  ASSERT_LT(applied_index, cluster_.GetStore(0).Lookup(0, "deleted").value().record.position.index);
+  cluster_.PauseSyncs(1, 1min);
+  cluster_.Restart(2);
+  LimitFreeBytes({2}, 2 * kReserveBytes);
+  EXPECT_TRUE(cluster_.GetStore(2).Lookup(0, "deleted"));
+  EXPECT_LE(cluster_.GetStore(2).GetImage().FindGroup(0)->snapshot.purge_horizon, applied_index);
 }
 
 TEST_F(CreditTest, FullPrimaryTakesPutsWhileItHasCreditAndBothFollowersHaveSpace) {

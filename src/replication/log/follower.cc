@@ -88,6 +88,7 @@ void Follower::HandleAppend(Append& append) {
   if (!catch_up_ && !matches && (!replica_.HasHistory() || append.previous.index <= append.base_index)) {
     catch_up_.emplace(replica_, append.header.sender, primary_incarnation_, /*urgent=*/false);
   }
+  if (catch_up_) catch_up_->RaisePurgeLimit(append.retention_index);
   if (catch_up_ || (paused_ && !matches && !append.reply_now)) return SendReply(AppendReply::State::kCatchingUp);
   if (!matches) {
     KASKADE_COVER("follower: reject an append");

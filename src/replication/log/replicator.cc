@@ -182,27 +182,32 @@ void Replicator::Sweep() {
     Restart(progress, std::max(progress.incarnation, replica_.GetIncarnation(progress.member)));
     SendAppend(progress, /*retention_index=*/0, /*with_entries=*/false, /*reply_now=*/true);
   }
-  GroupLog& log = replica_.log;
-  LogIndex durable_commit_index = log.durable_commit_index();
   bool needs_purge = !replica_.context.store.HasCredit(SpaceUse::kRetention);
   for (Progress& progress : members_) {
     // The latest reply may have been an old one.
     if (progress.missing_count != 0 || progress.log_only_index != 0 || progress.space != SpaceState::kNormal)
       progress.send_now = true;
     needs_purge |= progress.live && progress.space != SpaceState::kNormal;
-    // The second whole copy is then a past member, which must not have to give up its position when it returns.
-    if (progress.log_only_index != 0 && Contains(replica_.row().voters, progress.member) &&
-        replica_.row().voters.size() < kReplicaCount)
-      durable_commit_index = 0;
-    // A learner without space may never catch up, and a rebuild frees more of it than the tombstones would.
-    if (Contains(replica_.row().voters, progress.member) || (progress.live && !IsStuck(progress))) {
-      durable_commit_index = std::min(durable_commit_index, progress.durable_commit_index);
-    }
   }
   const LogIndex retention = needs_purge ? 0 : replica_.options().tombstone_retention;
-  if (replica_.pending_voters().empty() && durable_commit_index > log.purge_horizon() + retention + retention / 8) {
-    log.RaisePurgeHorizon(log.purge_deferral.LimitHorizon(replica_.now(), durable_commit_index - retention));
+  const LogIndex purge_limit = ComputePurgeLimit(nullptr);
+  GroupLog& log = replica_.log;
+  if (purge_limit > log.purge_horizon() + retention + retention / 8)
+    log.RaisePurgeHorizon(log.purge_deferral.LimitHorizon(replica_.now(), purge_limit - retention));
+}
+
+LogIndex Replicator::ComputePurgeLimit(const Progress* ignored_member) const {
+  if (!replica_.pending_voters().empty()) return 0;
+  LogIndex limit = replica_.log.durable_commit_index();
+  for (const Progress& progress : members_) {
+    const bool is_voter = Contains(replica_.row().voters, progress.member);
+    // The second whole copy is then a past member, which must not have to give up its position when it returns.
+    if (progress.log_only_index != 0 && is_voter && replica_.row().voters.size() < kReplicaCount) return 0;
+    // A learner without space may never catch up, and a rebuild frees more of it than the tombstones would.
+    if (&progress != ignored_member && (is_voter || (progress.live && !IsStuck(progress))))
+      limit = std::min(limit, progress.durable_commit_index);
   }
+  return limit;
 }
 
 void Replicator::AdvanceCommitIndex() {
@@ -453,6 +458,11 @@ TimePoint Replicator::PollMember(Progress& progress, LogIndex retention_index) {
 void Replicator::SendAppend(Progress& progress, LogIndex retention_index, bool with_entries, bool reply_now) {
   const GroupLog& log = replica_.log;
   KASKADE_CHECK(progress.next_index > log.base().index && progress.next_index <= log.last().index + 1);
+  // Rule C: the member may need a catch-up, which can leave out the tombstones through that index.
+  if (progress.probing) {
+    const bool ignores_others = KASKADE_PLANTED_BUG("omit_tombstones_of_lagging_voter");
+    retention_index = std::max(retention_index, ignores_others ? log.commit_index() : ComputePurgeLimit(&progress));
+  }
   kaskade::Append append{
       .header = replica_.MakeHeader(progress.incarnation, /*with_row=*/progress.row_version < replica_.row().version),
       .previous = log.GetPosition(progress.next_index - 1),

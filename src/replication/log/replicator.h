@@ -132,6 +132,8 @@ class Replicator {
   void Rewind(Progress& progress, LogPosition last, LogIndex commit_index) const;
   bool AwaitsReply(const Progress& progress) const;
   LogIndex GetRetentionIndex() const;
+  // Rule C: returns the index through which no member needs a tombstone, apart from `ignored_member` unless it is null.
+  LogIndex ComputePurgeLimit(const Progress* ignored_member) const;
   TimePoint PollStallMark();
   TimePoint PollMember(Progress& progress, LogIndex retention_index);
   void SendAppend(Progress& progress, LogIndex retention_index, bool with_entries, bool reply_now);
