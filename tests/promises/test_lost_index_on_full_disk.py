@@ -4,16 +4,14 @@ import pytest
 
 from cluster.bulk_client import BulkClient
 from cluster.full_stores import delete_objects, fill_cluster
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4
 from promises.faults import apply_faults
 from promises.markers import requires_rounds
 
-REASON = "the checkpoints after a salvage exhaust the file system, and the node then writes nothing"
-
 
 @requires_rounds
-@pytest.mark.parametrize("is_index_lost", [False, pytest.param(True, marks=mark_known_issue(REASON, is_certain=False))])
+@pytest.mark.parametrize("is_index_lost", [False, True])
 def test_node_catches_up_once_all_objects_are_deleted(is_index_lost):
     with create_cluster_on_ext4({0: 32, 1: 32, 2: 32}) as cluster:
         cluster.start(nodes=3, groups=4)

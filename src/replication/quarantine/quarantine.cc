@@ -86,7 +86,8 @@ void QuarantineArea::Load(std::vector<StoredGroup>& recovered_groups) {
 
 bool QuarantineArea::SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
                                    const std::optional<Bytes>& payload, bool ignores_space) {
-  if (expires_ && !HasSpace() && KASKADE_PLANTED_BUG("drop_truncated_on_full_disk")) return true;
+  if (KASKADE_PLANTED_BUG("drop_truncated_on_full_disk") && expires_ && !store_.HasCredit(SpaceUse::kPayload))
+    return true;
   std::optional<StoredObject> stored = FindVersion({record.key, record.position});
   // The group may have recovered the payload since the attempt to copy it.
   if (stored && stored->missing && stored->record.position.index <= secured_index_ &&

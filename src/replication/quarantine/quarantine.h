@@ -58,8 +58,8 @@ class QuarantineArea {
   uint64_t version_count() const { return version_count_; }
 
  private:
-  // A full store may use its reserve, since the group waits for this, and then frees as much.
-  bool HasSpace() const { return store_.HasCredit(SpaceUse::kPayload); }
+  // A rebuild waits for each version, and then frees as much. A blob needs the credit of new payloads too.
+  bool HasSpace() const { return store_.HasCredit(SpaceUse::kUrgent); }
   // Returns the version in `stored`, with the group that has its payload now. That changes with a split.
   QuarantinedVersion LocateVersion(const ObjectRecord& stored) const;
   TimePoint StartStep();

@@ -98,10 +98,11 @@ TEST_F(QuarantineTest, CopiesPayloadsFromTheChildrenOfASplitGroup) {
 TEST_F(QuarantineTest, WaitsWithoutSpace) {
   const ObjectRecord record = StoreObject(1, "value");
   store_->SetSpaceState(SpaceState::kExhausted);
+  store_->DenyCredit(SpaceUse::kUrgent);
   EXPECT_FALSE(Secure(record));
   RunFor(1s);
   EXPECT_TRUE(quarantine_->IsBusy());
-  store_->SetSpaceState(SpaceState::kFull);
+  store_->DenyCredit(std::nullopt);
   EXPECT_FALSE(quarantine_->IsBusy());
   EXPECT_FALSE(Secure(record));
   RunFor(1s);

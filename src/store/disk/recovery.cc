@@ -188,7 +188,7 @@ class Recovery {
   Status CommitSalvage() {
     salvage_.CommitUnprovenVersions();
     if (has_lost_state_) state_.Commit({.kind = OperationKind::kPurgeTombstones, .group = kLossMarkGroup});
-    state_.index_file_bytes = UINT64_MAX;
+    state_.index_file_bytes = ComputeSalvageFileBytes();
     KASKADE_RETURN_IF_ERROR(TruncateUnusableRuns());
     Checkpointer(state_, /*store=*/nullptr).RunNow();
     if (!has_lost_state_) return RemoveUnusedIndexFiles();
@@ -200,6 +200,16 @@ class Recovery {
       KASKADE_RETURN_IF_ERROR(file_system_.Rename(path, layout_.damaged() / path.filename()));
     }
     return {};
+  }
+
+  // A merge frees an input file only once it has passed all of it, so it would copy the whole of a run with one file.
+  uint64_t ComputeSalvageFileBytes() const {
+    constexpr uint64_t kMaxFileCount = 128;
+    constexpr uint64_t kMinFileBytes = uint64_t{32} << 10;
+    const DiskSpace disk = file_system_.GetSpace(layout_.directory);
+    const uint64_t file_count =
+        disk.total_inodes == 0 ? kMaxFileCount : std::clamp<uint64_t>(disk.available_inodes / 4, 1, kMaxFileCount);
+    return std::max(kMinFileBytes, state_.CountPendingIndexBytes() / file_count);
   }
 
   // Frees the space of destroyed run files, or of an index that could not be loaded at all, if the checkpoint may need

@@ -503,6 +503,16 @@ TEST_F(LargeIndexSalvageTest, LossOfBothKeySpacesMarksOnlyThatGroupAndKeepsItsPa
   EXPECT_GT(store_->GetStatistics().used_bytes, kKeptBytes);
 }
 
+TEST_F(LargeIndexSalvageTest, SalvageWritesSmallFilesThatAMergeFreesOneByOne) {
+  options_.compresses_index = false;
+  fs::remove(path_);
+  Reopen();
+  const uint64_t index_bytes = CountFileBytes(GetLayout().index());
+  ASSERT_GT(index_bytes, content_.size() / 2);
+  for (const fs::path& path : ListIndexFiles(".run")) EXPECT_LT(fs::file_size(path), index_bytes / 4) << path;
+  ExpectAllPayloads();
+}
+
 TEST_F(LargeIndexSalvageTest, WholeJournalReplacesLostIndex) {
   fs::remove_all(GetLayout().index());
   ExpectNoLoss();
