@@ -5,6 +5,8 @@
 **Causes**, by reading. After a restart only a checkpoint finds the garbage of deleted records that are not cached, and `SpaceMonitor::UpdateSpaceState` does not wait for it.
 Without a restart, the staged chunks probably take the maintenance reserve, which ends the backlog. Both need writes that cross the headroom within about one checkpoint.
 
-**Open.** No fix was tried. Counting unknown predecessors as garbage would also delay the report of a store that new keys have filled.
+**Fix.** [The credits](../space-credits.md) ended both. On ext4 of 110 MiB a third cause was left, in 2 of 33 runs: a store reported itself full with 5 MB free, because it took a failed write for a quota.
+It read the free blocks after the failure, when garbage collection may have freed some, and called 128 KiB free although the write was larger. A write now counts as over a quota only if it fails twice with its size free.
+48 of 48 runs then passed. Which of the two flaws caused the failures was not separated.
 
-**Tests.** One case of each test in `tests/promises/test_full_mark_with_garbage.py` is expected to fail.
+**Tests.** `tests/promises/test_full_mark_with_garbage.py`, and `SpaceTest.OneFailedWriteBesideFreeBlocksIsNoQuota`.

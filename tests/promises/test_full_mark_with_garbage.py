@@ -5,7 +5,7 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4
 from cluster.status_codes import OK
 from promises.faults import apply_faults
@@ -39,10 +39,7 @@ def test_deleted_uncached_objects_count_as_garbage(disk_directory, start_cluster
     put_after_deletes(cluster, restarts_nodes)
 
 
-@pytest.mark.parametrize(
-    "size_mib",
-    [160, pytest.param(110, marks=mark_known_issue("a failed write is taken for a quota", is_certain=False))],
-)
+@pytest.mark.parametrize("size_mib", [160, 110])
 def test_large_put_waits_for_garbage_collection(size_mib):
     with create_cluster_on_ext4(dict.fromkeys(range(3), size_mib)) as cluster:
         cluster.start(nodes=3, groups=1)

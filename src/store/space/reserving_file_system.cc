@@ -1,6 +1,7 @@
 #include "store/space/reserving_file_system.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/instrumentation.h"
 #include "store/disk/arithmetic.h"
@@ -44,31 +45,41 @@ Status ReservingFileSystem::Rename(const std::filesystem::path& from, const std:
   return CreateEntry(to, [&] { return base_.Rename(from, to); });
 }
 
-Status ReservingFileSystem::CreateEntry(const std::filesystem::path& path, const std::function<Status()>& create) {
-  for (;;) {
-    const Status status = create();
+template <typename Change, typename Release>
+Status ReservingFileSystem::RetryChange(uint64_t bytes, const Change& change, const Release& release_space) {
+  for (bool had_free_blocks = false;;) {
+    const Status status = change();
     if (status.code() != StatusCode::kNoSpace) return status;
-    const DiskSpace disk = CountNoSpaceError();
-    const bool lacks_blocks =
-        disk.available_bytes < kJournalBytes && (disk.total_inodes == 0 || disk.available_inodes != 0);
-    if (!(lacks_blocks ? ReleaseBytes(kBlockBytes, GetKeptBytes(path)) : ReleaseInode())) return status;
+    const DiskSpace disk = base_.GetSpace(layout_.directory);
+    const bool has_free_blocks = disk.available_bytes >= bytes + kJournalBytes;
+    // Another thread may have freed them since the failure, so only a second one suggests a quota.
+    if (!std::exchange(had_free_blocks, has_free_blocks) && has_free_blocks) continue;
+    if (has_free_blocks) ++quota_error_count_;
+    ++no_space_count_;
+    if (!release_space(disk)) return status;
   }
 }
 
+Status ReservingFileSystem::CreateEntry(const std::filesystem::path& path, const std::function<Status()>& create) {
+  return RetryChange(0, create, [&](const DiskSpace& disk) {
+    const bool lacks_blocks =
+        disk.available_bytes < kJournalBytes && (disk.total_inodes == 0 || disk.available_inodes != 0);
+    return lacks_blocks ? ReleaseBytes(kBlockBytes, GetKeptBytes(path)) : ReleaseInode();
+  });
+}
+
 Status ReservingFileSystem::Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) {
-  for (;;) {
-    const Status status = base_.Write(file, offset, parts);
-    if (status.code() != StatusCode::kNoSpace) return status;
-    CountNoSpaceError();
-    uint64_t end = offset;
-    for (const std::string_view part : parts) end += part.size();
+  uint64_t end = offset;
+  for (const std::string_view part : parts) end += part.size();
+  const auto release_space = [&](const DiskSpace& /*disk*/) {
     // A failed write keeps the blocks that it has got. One within the file's size fills a hole.
     const uint64_t size = file.GetSize();
     const uint64_t missing_bytes =
         end > size ? RoundUpToBlock(end) - RoundUpToBlock(std::max(offset, size)) : RoundUpToBlock(end - offset);
     const uint64_t max_bytes = std::max(RoundUpToBlock(reserve_bytes_ / kMinReleaseCount), 4 * kBlockBytes);
-    if (!ReleaseBytes(std::clamp(missing_bytes, kBlockBytes, max_bytes), GetKeptBytes(file.path()))) return status;
-  }
+    return ReleaseBytes(std::clamp(missing_bytes, kBlockBytes, max_bytes), GetKeptBytes(file.path()));
+  };
+  return RetryChange(end - offset, [&] { return base_.Write(file, offset, parts); }, release_space);
 }
 
 Status ReservingFileSystem::Remove(const std::filesystem::path& path) {
@@ -107,13 +118,6 @@ void ReservingFileSystem::GrowReserve(uint64_t size) {
   std::ignore = base_.Allocate(*reserve_file_, size);  // A failure may have allocated a part.
   const uint64_t old_bytes = reserve_bytes_.exchange(reserve_file_->GetSize());
   released_bytes_ = SubtractOrZero(released_bytes_ + old_bytes, reserve_bytes_);
-}
-
-DiskSpace ReservingFileSystem::CountNoSpaceError() {
-  const DiskSpace disk = base_.GetSpace(layout_.directory);
-  if (disk.available_bytes >= kJournalBytes) ++quota_error_count_;
-  ++no_space_count_;
-  return disk;
 }
 
 uint64_t ReservingFileSystem::GetKeptBytes(const std::filesystem::path& path) const {

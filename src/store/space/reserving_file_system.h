@@ -42,7 +42,7 @@ class ReservingFileSystem final : public FileSystem {
   uint64_t reserve_bytes() const { return reserve_bytes_; }
   // The number of changes that have found the file system full, whether or not the reserve has paid for them.
   uint64_t no_space_count() const { return no_space_count_; }
-  // Those of them for which the file system reported free blocks, as it does under a quota.
+  // Those of them that failed twice although the file system reported enough free blocks, as under a quota.
   uint64_t quota_error_count() const { return quota_error_count_; }
   // From now on blobs leave `maintenance_bytes` of the reserve file, and all but the journal leave kJournalBytes. The
   // start of a store may use all of it.
@@ -51,8 +51,9 @@ class ReservingFileSystem final : public FileSystem {
  private:
   // Repeats `create`, which adds the directory entry `path`, while the reserve has an inode or a block for it.
   Status CreateEntry(const std::filesystem::path& path, const std::function<Status()>& create);
-  // Counts a change that has failed with kNoSpace, and returns the space of `base_`.
-  DiskSpace CountNoSpaceError();
+  // Repeats `change`, which writes `bytes`, while it fails with kNoSpace and `release_space` returns true.
+  template <typename Change, typename Release>
+  Status RetryChange(uint64_t bytes, const Change& change, const Release& release_space);
   // Returns the part of the reserve file that changes of `path` must leave.
   uint64_t GetKeptBytes(const std::filesystem::path& path) const;
   // Frees up to `bytes`, and returns whether it has freed any.

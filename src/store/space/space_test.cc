@@ -325,6 +325,20 @@ TEST_F(SpaceTest, StoreIsFullWhileWritesExceedQuota) {
   EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kNormal; }));
 }
 
+// As if garbage collection had freed blocks just after the failure.
+TEST_F(SpaceTest, OneFailedWriteBesideFreeBlocksIsNoQuota) {
+  Reopen();
+  std::atomic<bool> has_failed = false;
+  const InjectedFileError error([&](FileAccess /*access*/, const std::filesystem::path& path) {
+    return path == GetLayout().GetSegmentPath(1) && !has_failed.exchange(true) ? ENOSPC : 0;
+  });
+  Put(0);
+  store_.Sync();
+  store_.Poll();
+  ASSERT_TRUE(has_failed);
+  EXPECT_EQ(store_->GetSpaceState(), SpaceState::kNormal);
+}
+
 // Runs tests in child processes, each on a tmpfs of 16 MiB in a private mount namespace.
 class SmallDiskTest : public SpaceTest {
  protected:
