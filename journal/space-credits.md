@@ -52,6 +52,22 @@ and the first version stalled for 2 to 6 s on a busy machine. Such a store now r
 
 The allowances for `.reclaim` puts, 32 and 4 KiB for each group and term, became the credits of admitted payloads and records.
 
+## Omitted tombstones
+
+A voter that returned to more tombstones than fit held the purge horizon, although nobody needed them: it had no record of their keys, and all others had applied them. It now omits those while it has no credit
+for retention, and takes a purge horizon past them with the last page. That is the state that it would have after installing and purging them. The one new condition is that its horizon, unlike the primary's, may pass
+its own former commit index; it still never passes that of another voter. `spec/log_only.pml` has the step, two mutants, and now asserts that no voter needs a rebuild (3.3 million states).
+Only 22 of 20,000 seeds omit a tombstone, so a build that omits them at any free space ran 12,000 more: 2,118 omitted one, and none failed.
+
+| Choice | Reason |
+|---|---|
+| The limit travels in `Append::retention_index`, to a member that is being probed | The codec cannot add a field. An older primary sends at most the end of the member's own log, below which nothing is omitted; an older member only trims its log in memory. In `purge_horizon`, a late append would make an ordinary member purge early, and so cause rescans of the feed. |
+| Only keys without a record, and without an entry in the tail | The store does not change before the last page. Erasing a put without its tombstone would leave no evidence if the other voters were then restored to a history without that delete. |
+| It starts at the level of retention, not when the store is full | Tombstones past the commit index cannot be purged before the last page |
+| A sync before the horizon is passed on | A crash could otherwise put the member behind the others' horizon |
+
+**Wrong guess: that the primary could drop a stuck voter.** I had designed that before I found that it [had been tried](bugs/stuck-voter-causes-epoch-loop.md).
+
 ## The quarantine
 
 Truncated entries were dropped whenever tombstones were purged early. After a fork, one may be the last copy of an acknowledged write, and its holder cannot tell. They now stay for their week.
@@ -64,6 +80,16 @@ A release that another member requests [spares it too](bugs/release-deletes-quar
 
 The disk store has ten kinds of threads and reads through descriptors, so it does not run in the deterministic simulator. Instead, the simulator's store counts its bytes and its garbage, and a fault leaves one disk or all a few KB, which the workload fills.
 `ContendedDiskTest` runs the disk store on a simulated file system in which another program wins half of all races.
+
+One seed in 500 records each node's mutations, and afterwards replays them on the disk store, over the file system of the crash tests (`tests/simulation/disk_store_replay.cc`). The random workload of those tests has no rebuilds,
+quarantine, marks or protocol order of blobs and forks; the recordings do. A replay costs about 0.1 s a seed. 3,000 such seeds found no fault.
+Of 7 planted bugs of the store that were tried, 200 such seeds caught 6; they miss `release_ignores_sibling_claims`.
+
+The disk store's answers do not reach the nodes, and its disk never fills there. For that it would need:
+
+- an executor interface in place of `WorkerPool`, the journal's thread and their condition variables, and no blocking wait such as `SyncAndWait` or `RetryWhileDiskFull`;
+- reads, `statvfs` and directory listings through `FileSystem`, which today has only the changes, and the injected clock in place of `steady_clock`;
+- invariants and disk faults that use `Store` and files. They now read and edit a `MemoryImage`, and check the durable image after every sync.
 
 ## Measurements
 
@@ -95,7 +121,9 @@ No request failed and no store became full. The target of 1.5 times is missed in
 
 - Garbage collection and merges go on while another program takes every freed block, and can then cost more than they free. In `ContendedDiskTest` a reserve of 1 MB lasts for about 290 deletes.
 - A put with a lost attempt cannot be refused for certain while a member that may hold it is down, since `declare-lost` could commit it. That is rule X, not space.
-- A returning voter without space for the tombstones that it has missed holds the purge horizon. It could omit those that all other voters have, but that changes a safety rule.
-- Staged blobs may use a voter's credit down to that of admitted payloads, and leave half a reserve for records. If their puts fail and more records than that follow, the voter falls behind, and the release of those blobs
-  needs its vote once another voter is down. We had removed this known issue, but its test fails in 4 of 8 concurrent runs.
+- A returning voter without space for the puts that it has missed is no replica, and holds the purge horizon. Where another node has space, the monitors move its groups. Dropping its payloads would not be enough in the test,
+  whose records alone are about the size of its disk. It would have to become a [log-only voter](log-only-voter.md) for the range that it has skipped. That needs the other two to have applied that range, which is unknown once one has failed;
+  a rule that keeps a second voter from doing the same; pair reads from a copy with stale records; and tombstones that it may purge. Each changes the model, so it was not built in the last hours of a round.
+- The blob of a truncated put stays for the quarantine's week, so a former primary that it fills stays behind. Its test can pass only if that version is dropped, which after a fork may be the last copy of an acknowledged write.
+- Retaining the value before a lost write copies it, so on full disks the group waits. A record that shares the blob would need reference counts in the store.
 - A merge that stops compressing can multiply a very compressible index, and with it the maintenance reserve: 0.3 MB became 4.4 MB on a disk of 16 MB, which then stayed full. We saw it only after such a false report of a quota.

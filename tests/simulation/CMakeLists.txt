@@ -14,8 +14,8 @@ file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
 list(REMOVE_ITEM sources ${driver_sources})
 add_executable(kaskade_simulator ${sources})
 target_link_libraries(kaskade_simulator PRIVATE
-  simulation_driver kaskade_client_core kaskade_data kaskade_history kaskade_index kaskade_memory_store
-  kaskade_monitor kaskade_node)
+  simulation_driver kaskade_client_core kaskade_data kaskade_disk_store kaskade_history kaskade_index
+  kaskade_memory_store kaskade_monitor kaskade_node GTest::gtest)
 
 add_test(NAME simulation_campaign COMMAND kaskade_simulator --seed-count 20000 --require-coverage)
 add_test(NAME simulation_planted_bugs COMMAND kaskade_simulator --seed-count 100000 --catch-planted-bugs)

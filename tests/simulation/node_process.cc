@@ -6,40 +6,41 @@
 namespace kaskade::simulation {
 namespace {
 
-class ObservedStore final : public MemoryStore {
+class ObservedStore final : public RecordingStore {
  public:
-  ObservedStore(MemoryImage image, const MemoryStoreOptions& options, StoreObserver& observer, NodeId node)
-      : MemoryStore(std::move(image), options), observer_(observer), node_(node) {}
+  ObservedStore(MemoryImage image, const MemoryStoreOptions& options, StoreRecording* recording,
+                StoreObserver& observer, NodeId node)
+      : RecordingStore(std::move(image), options, recording), observer_(observer), node_(node) {}
 
   void ApplyTailEntry(GroupId group, const LogEntry& entry, bool keeps_blob) override {
     const MemoryGroup* stored = GetImage().FindGroup(group);
     observer_.HandleApply(node_, group, stored != nullptr ? stored->snapshot.lineage : 0, entry);
-    MemoryStore::ApplyTailEntry(group, entry, keeps_blob);
+    RecordingStore::ApplyTailEntry(group, entry, keeps_blob);
   }
 
   void InstallObject(GroupId group, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override {
     observer_.HandleInstallRecord(node_, group, record);
-    ObserveDrops(group, [&] { MemoryStore::InstallObject(group, record, replace_newer, payload); });
+    ObserveDrops(group, [&] { RecordingStore::InstallObject(group, record, replace_newer, payload); });
   }
 
   void AppendEntry(GroupId group, const LogEntry& entry) override {
     const MemoryGroup* stored = GetImage().FindGroup(group);
     const bool truncates = stored != nullptr && entry.index() <= stored->snapshot.applied.index + stored->tail.size();
-    if (!truncates) return MemoryStore::AppendEntry(group, entry);
-    ObserveDrops(group, [&] { MemoryStore::AppendEntry(group, entry); });
+    if (!truncates) return RecordingStore::AppendEntry(group, entry);
+    ObserveDrops(group, [&] { RecordingStore::AppendEntry(group, entry); });
   }
 
   void EraseRecord(GroupId group, std::string_view key) override {
-    ObserveDrops(group, [&] { MemoryStore::EraseRecord(group, key); });
+    ObserveDrops(group, [&] { RecordingStore::EraseRecord(group, key); });
   }
 
   void DeleteGroup(GroupId group) override {
-    ObserveDrops(group, [&] { MemoryStore::DeleteGroup(group); });
+    ObserveDrops(group, [&] { RecordingStore::DeleteGroup(group); });
   }
 
   void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override {
     observer_.HandleInstallSnapshot(node_, group, snapshot);
-    ObserveDrops(group, [&] { MemoryStore::InstallSnapshot(group, snapshot); });
+    ObserveDrops(group, [&] { RecordingStore::InstallSnapshot(group, snapshot); });
   }
 
  private:
@@ -82,7 +83,8 @@ Actor& NodeProcess::CreateActor() {
   if (std::exchange(has_rebooted_, false)) proof_memory_.Reboot();
   MemoryStoreOptions store_options = scenario.store;
   store_options.seed = environment_.random.DrawBits();
-  store_ = std::make_unique<ObservedStore>(std::move(disk_), store_options, observer_, id_);
+  StoreRecording* recording = records_stores_ ? &store_recordings_.emplace_back() : nullptr;
+  store_ = std::make_unique<ObservedStore>(std::move(disk_), store_options, recording, observer_, id_);
   store_->SetSpaceState(space_state_);
 
   Random& random = environment_.random;

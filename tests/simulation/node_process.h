@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <set>
 
@@ -7,6 +8,7 @@
 #include "node/node.h"
 #include "node/starting_node.h"
 #include "simulation/process.h"
+#include "simulation/recording_store.h"
 #include "support/replication/volatile_proof_memory.h"
 #include "support/store/memory_witness_storage.h"
 
@@ -59,6 +61,10 @@ class NodeProcess final : public Process {
   // Whether the witness file has lost nothing since the start of the process with `process_nonce`.
   bool RemembersProcess(uint64_t process_nonce) const { return remembered_nonces_.contains(process_nonce); }
 
+  // Has each later start add a StoreRecording.
+  void RecordStores() { records_stores_ = true; }
+  const std::deque<StoreRecording>& GetStoreRecordings() const { return store_recordings_; }
+
   // Whether any of its starts has lacked a proof that the disk is intact.
   bool HasBeenUntrusted() const { return has_been_untrusted_; }
 
@@ -89,6 +95,8 @@ class NodeProcess final : public Process {
   VolatileProofMemory proof_memory_;
   bool has_rebooted_ = false;
   bool has_been_untrusted_ = false;
+  bool records_stores_ = false;
+  std::deque<StoreRecording> store_recordings_;
   std::unique_ptr<MemoryStore> store_;
   NodeOptions options_;
   std::optional<MemoryWitnessStorage> witness_storage_;

@@ -7,6 +7,7 @@
 #include "simulation/client_process.h"
 #include "simulation/convergence.h"
 #include "simulation/describe.h"
+#include "simulation/disk_store_replay.h"
 #include "simulation/fault_injector.h"
 #include "simulation/feed_consumer.h"
 #include "simulation/index_process.h"
@@ -18,6 +19,7 @@ namespace {
 
 constexpr Duration kRecoveryTimeout = 60s;
 constexpr int kMaxAttemptCount = 3;
+constexpr uint64_t kDiskStoreSeedInterval = 500;  // A replay on the disk store costs many ordinary runs.
 
 class Simulation {
  public:
@@ -28,7 +30,8 @@ class Simulation {
         history_(cluster_),
         ballot_coverage_(cluster_),
         prober_(cluster_, invariants_, history_.GetKeys()),
-        has_feed_consumer_(static_cast<uint32_t>(seed) % 3 == 2) {}
+        has_feed_consumer_(static_cast<uint32_t>(seed) % 3 == 2),
+        replays_stores_(seed % kDiskStoreSeedInterval == 1) {}
 
   Environment& GetEnvironment() { return environment_; }
 
@@ -44,6 +47,10 @@ class Simulation {
     if (feed_consumer_) VerifyFeedConsumer();
     invariants_.CheckClaims();
     history_.Check(invariants_);
+    for (const NodeProcess& node : cluster_.nodes) {
+      for (const StoreRecording& recording : node.GetStoreRecordings())
+        ReplayOnDiskStore(recording, environment_.random.DrawBits());
+    }
   }
 
  private:
@@ -53,6 +60,7 @@ class Simulation {
     const Scenario& scenario = environment_.scenario;
     for (NodeId node = 0; node < scenario.node_count; ++node) {
       cluster_.nodes.emplace_back(environment_, cluster_.fabric, invariants_, node);
+      if (replays_stores_) cluster_.nodes.back().RecordStores();
     }
     for (uint32_t index = 0; index < scenario.monitor.monitor_count; ++index) {
       cluster_.monitors.emplace_back(environment_, cluster_.fabric, cluster_.etcd, cluster_.history, index);
@@ -173,6 +181,7 @@ class Simulation {
   BallotCoverage ballot_coverage_;
   ReadProber prober_;
   const bool has_feed_consumer_;
+  const bool replays_stores_;
   std::deque<IndexProcess> index_servers_;
   std::deque<ClientProcess> clients_;
   std::optional<FeedConsumer> feed_consumer_;
