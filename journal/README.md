@@ -44,6 +44,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [The witness file, and witnesses in the simulator](witness-file.md)
 - [Quarantine, and a salvage that needs proof](quarantine.md)
 - [One cluster version](cluster-version.md)
+- [An independent check of the upgrade and of a newcomer's path](upgrade-check.md)
 - [Ending live operation beside release 0244dab](dropping-an-old-release.md)
 - [Tests of restores, before and after the witnesses](restore-tests.md)
 - [The return after a site-wide power cut](site-restart.md)
