@@ -54,7 +54,9 @@ void Connection::UpdateCharge() {
 // A peer that does not read still acknowledges probes, and one that is gone still gets retransmissions.
 TimePoint Connection::GetDeliveryTime() const {
   const TcpSample sample = TakeTcpSample(socket_.get());
-  return scheduler_.clock_.now - std::max(sample.acknowledgement_age, sample.sent_data_age - sample.round_trip);
+  // Behind a deep queue, a connection whose bytes move is silent for up to a round trip, which can be seconds.
+  const Duration silence = std::max(sample.acknowledgement_age, sample.sent_data_age);
+  return scheduler_.clock_.now - std::max(silence - sample.round_trip, Duration());
 }
 
 size_t Connection::GetUnacknowledgedSize() const { return output_.size() + TakeTcpSample(socket_.get()).queued_size; }

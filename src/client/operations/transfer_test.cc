@@ -128,6 +128,23 @@ TEST_F(FanOutTest, DropsTheLastSpareAtOnceIfItHasLeftTheGroup) {
   EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), ElementsAre(0));
 }
 
+TEST_F(FanOutTest, AwaitsTheLastSpareAfterAChunkThatWasSlowForBothHolders) {
+  map_.nodes[1].up = false;
+  StartClient();
+  payload_ = MakePayload(kChunkSize);
+  StartPut();
+  const auto requests = TakeRequests<StageRequest>();
+  ASSERT_THAT(GetNodes(requests), ElementsAre(0, 2));
+  for (const TimePoint end_time = clock_.now + 10s; clock_.now < end_time; AdvanceTime(10ms)) {
+    network_.bulk_progress.send_time = clock_.now;
+    for (const NodeId node : {0, 2}) AnswerPings(node);
+  }
+  Deliver(0, StageReply{MakeHeader(requests[0].request.header.tag), kChunkSize});
+  EXPECT_THAT(TakeRequests<WriteRequest>(), testing::IsEmpty());
+  Deliver(2, StageReply{MakeHeader(requests[1].request.header.tag), kChunkSize});
+  EXPECT_THAT(TakeRequests<WriteRequest>().at(0).request.blob_holders, testing::UnorderedElementsAre(0, 2));
+}
+
 TEST_P(UploadTest, WindowBoundsUnacknowledgedBytes) {
   silent_nodes_ = {0, 1, 2};
   const std::shared_ptr<Upload> upload = client_->StartUpload("key");

@@ -186,7 +186,9 @@ bool UploadOperation::ShouldDropLaggingHolder(const Holder& holder, bool is_last
   if (!is_last_spare && holder.path.empty()) health.ProbeNode(node, GetRow());
   if (!is_last_spare && HasNodeFailed(node)) return true;
   const Duration timeout = GetLagTimeout() * (is_last_spare ? kLastSpareFactor : 1);
-  if (!IsDue(health.ComputeTransferDeadline(node, holder.progress_time, timeout))) return false;
+  // On a slow link one chunk takes longer than that, and the first holder's reply is only just ahead of the others.
+  const TimePoint wait_time = is_last_spare ? std::max(holder.progress_time, progress_time_) : holder.progress_time;
+  if (!IsDue(health.ComputeTransferDeadline(node, wait_time, timeout))) return false;
   health.RecordOverdue(node, holder.progress_time);
   return true;
 }
