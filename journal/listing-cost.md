@@ -117,3 +117,26 @@ rack's crash and return. Release 34df209 and commit 30baef3 ran alternately, thr
 | 30baef3, second and third | 2,225, 1,809 | Did not end. The host withheld half of the cores, so these say nothing about the code. |
 
 So the collapse is gone in the one usable run, but listings that saturate the cores that all nodes share may still cause takeovers. That run has no control without listings.
+
+## 18 million keys through index servers
+
+The target was 200,000 keys a second for one client over 20 million keys, and no run had passed 3 million. This is one run of the steps of `tests/measure_listings.py` on commit 896924b8: 6 nodes in `/dev/shm`,
+one slice with 2 index servers of 1 GiB each, objects of 8 bytes and no injected delay. The 32 cores were shared with builds and tests.
+
+The cluster took 1 KB for each key, so I stopped the preload at 18,386,055 keys to stay under 20 GB. For the same reason the lagging server missed 300,000 keys, not a tenth.
+
+| Step | Load average | Result | With 1 million keys, at a load of 140 |
+|---|---|---|---|
+| One client pages through all keys, twice | 110 to 122 | 359,000 and 370,000 keys a second | 453,000 |
+| 1,000 random pages | 110 | p50 2.4 ms, p99 5.9, longest 9.6 | 2.0; 5.0; 13 |
+| The same with the first server killed | 109 | 2.4; 6.8; 14 | 2.1; 6.1; 8.1 |
+| That server is wiped, and copies the slice to a disk | 81 to 109 | 148 s, or 124,000 keys a second | 6.7 s |
+| 53,283 random pages during that copy | | 2.3; 10; 37 | 2.2; 9.3; 17 |
+| Only that server runs, and its 441 MiB of files are evicted from the page cache every 20 ms | 78 | 2.7; 12; 30 | 2.4; 6.8; 20 |
+| The other restarts 300,000 keys behind | 78 | Current after 3.4 s; pages 2.9; 14; 26 | 2.2 s for 100,000 |
+| One client pages through that server alone | 78 to 92 | 438,000 keys a second | 431,000 |
+
+Each pass returned as many keys as `usage` counted, and each random page had 1,000 keys and ended at the same key as in the first pass. The copying server's peak memory was 784 MiB.
+
+So the rate is 1.8 times the target, and a page costs about the same at 18 times the size. The copy is nearly linear, and at this rate the design's slice of 4 billion keys would take 9 hours, not 5.
+The keys are sequential and compress to 25 bytes a row, so these files fit in the server's memory: the run says nothing about a server whose data is 10 times its memory.
