@@ -145,6 +145,29 @@ TEST_F(FanOutTest, AwaitsTheLastSpareAfterAChunkThatWasSlowForBothHolders) {
   EXPECT_THAT(TakeRequests<WriteRequest>().at(0).request.blob_holders, testing::UnorderedElementsAre(0, 2));
 }
 
+TEST_F(FanOutTest, FailedCopiesDoNotPostponeTheChunksOfTheirSource) {
+  options_.min_backoff = options_.max_backoff = 4s;
+  map_.nodes[1].up = map_.nodes[2].up = false;
+  StartClient();
+  payload_ = MakePayload(100 * kChunkSize);
+  StartPut();
+  StageFor(5ms);
+  for (const NodeId node : {1, 2}) SetNodeUp(node, true);
+  TakeRequests<StageRequest>();
+  // Node 0 has lost the staged bytes, and only its reply to a chunk can tell the upload so.
+  bool has_repeated_chunk = false;
+  for (const TimePoint end_time = clock_.now + 9s; clock_.now < end_time; AdvanceTime(1ms)) {
+    for (const auto& [node, request] : TakeRequests<PayloadRequest>()) {
+      Deliver(node, PayloadReply{MakeHeader(request.header.tag, ReplyCode::kPayloadMissing)});
+    }
+    for (const auto& [node, request] : TakeRequests<StageRequest>()) {
+      has_repeated_chunk |= node == 0 && request.chunk.size() != 0;
+      if (node != 0) Deliver(node, StageReply{MakeHeader(request.header.tag), 0});
+    }
+  }
+  EXPECT_TRUE(has_repeated_chunk);
+}
+
 TEST_P(UploadTest, WindowBoundsUnacknowledgedBytes) {
   silent_nodes_ = {0, 1, 2};
   const std::shared_ptr<Upload> upload = client_->StartUpload("key");

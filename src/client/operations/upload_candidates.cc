@@ -125,9 +125,12 @@ void UploadOperation::HandleReply(PayloadReply&& reply) {
   const auto candidate = std::ranges::find(candidates_, reply.header.tag, &Candidate::tag);
   if (reply.header.tag == 0 || candidate == candidates_.end() || !candidate->staged_size) return;
   if (reply.header.code == ReplyCode::kPayloadMissing) {
-    // The source may have lost its bytes, and these replies postpone its timeout.
+    // The source may have lost its bytes, and these replies postpone its timeout. Another rewind before the chunks have
+    // been sent again would postpone those.
     for (Holder& holder : holders_) {
-      if (holder.member.node == candidate->awaited_node && !IsIdle(holder)) Rewind(holder);
+      const bool owes_reply =
+          KASKADE_PLANTED_BUG("client_rewinds_waiting_holder") ? !IsIdle(holder) : HasChunksInFlight(holder);
+      if (holder.member.node == candidate->awaited_node && owes_reply) Rewind(holder);
     }
   }
   const Chunk& chunk = reply.chunk;
