@@ -21,6 +21,12 @@ core-seconds are the better measure.
 | The last release cached outside the clone | A build in each run, and 5 more packages | Once for each machine |
 | Lint and Spin beside the builds, with 8 verifiers instead of 4 | The sum: 168 + 560 + 83 s | The longest: 560 s, with no cached lint result |
 | Sanitizers, fuzzers and installation in `scripts/test all` | Four more builds in each run | None |
+| Two tiers, with a test that each case has one | 202 cases that no run included | None |
+| Sources in directories by mechanism (one commit of 879 files). It saved no build time, only conflicts, which we did not count. | 167 source files in the largest directory, 102 in the gateway's | 53 in the largest |
+| [No live operation beside 0244dab](dropping-an-old-release.md) | 99 checks of a peer's release, and 12 known issues | One check; 2,400 fewer lines |
+| Seeded placements, chosen primaries and injection points | 2 of 9 runs failed, with random placements | The [causes](#causes-of-intermittent-failures) below. No time was saved. |
+| A failed test keeps its files and its command | 12 log lines of each process | The whole logs, from which the traces of two [later bugs](#later-causes) were read |
+| Known issues on their own page | A README of 3,226 words | Under 1,000 |
 
 The cluster cases wait far more than they compute: 887 cases took 7,152 s and 2,743 core-seconds, or 0.38 cores each. Only 10 functions averaged over
 1.3 cores, and these now reserve theirs. Only three gate cases exceed 60 s. They start first and end long before the rest, so they stay in the gate.
@@ -57,12 +63,49 @@ A change to a header in `base/`, `map/` or `wire/` still invalidates most lint r
 
 Most of the other sleeps wait for one of the product's timers, or space random faults. A few still give a client time to reach some state that no output shows.
 
-Two failures, each seen once, are not explained:
+Of two failures that were each seen once, the second is not explained:
 
 - `test_overtaken_uploads_keep_their_memory_on_slow_links[0]`, a long case, hit its client's timeout of 120 s. In 4 runs each it took 57 to 121 s, and 50 to 85 s with 34df209,
   although its 3 MiB need 25 s on one such link. The timeout is unchanged. The cause was [found later](bugs/repeated-chunks-on-slow-links.md).
 - In `test_declare_lost_omits_a_refused_put_of_a_released_member`, a follower that was killed a second after its first boot returned without the proof of its disk. I suspect the
   monitors' boot history, which witnesses have since replaced. It did not recur in 84 runs before that change.
+
+### Later causes
+
+With 1,219 cases, about every second gate failed again. Guesses had removed none of these causes. Repeating one case until it failed, with a trace or an injected delay, found four bugs in the product.
+
+| Case | Reproduction | Cause | Afterwards |
+|---|---|---|---|
+| The setup of `test_one_failure_beside_a_smaller_disk[False-follower]` | 6 of 78 runs | [A new term exempted a full voter](bugs/new-term-overruns-full-voter.md), and unpaced puts overran it | 0 of 64 |
+| The setup of `test_reads_continue_after_a_pause_of_the_hung_primary` | Not reproduced | It had the same puts, and waited for a hand-back | 0 of 12 |
+| `test_transfer_goes_on_while_its_bytes_move[put]` | 6 of 140 runs, 20 at a time on 4 cores | [Two timeouts of the client](bugs/put-times-out-behind-deep-queue.md) | 0 of 240 |
+| `test_slow_downloads_outlive_the_reuse_of_space[1-False-False]` | 0 of 12 runs, but 5 of 6 with a stalled remover | [The store dropped blobs that were being read](bugs/slow-removal-ends-downloads.md) | 0 of 6 with that stall |
+| `test_second_site.py` saw no rescan | After one `changes` had shown a rescan, 1 of 48 further ones did not | Any member serves pages, and each learns of a purge at its own time. One more append had only made that rarer. | The mirror gets the output that showed it |
+
+One cause is still a guess. In `test_full_voter.py` a node once never reported its filled ext4 as full, presumably since blocks became free again; the setup now keeps filling.
+
+### A review of changed tests
+
+These changes had made a failing test pass. Someone who had not written them compared each with its earlier version.
+
+| Change | Verdict |
+|---|---|
+| The HTTPS memory test got `--cache-mib=16` | As strict for streaming, but its object now bypassed the cache. **Restored:** it also reads the object through the cache, under the same limit. With a cache of 400 MiB that check fails. |
+| The coverage name of an index server's undo of a split was removed | **Restored** as `test_running_server_undoes_an_abandoned_split`. Without the reset of the rows, both of its cases fail. |
+| `test_overtaken_uploads_keep_their_memory_on_slow_links[0]` may time out | **Weaker, and stays so:** it is a [known issue](bugs/repeated-chunks-on-slow-links.md). An error response still fails it. Four runs passed in 85 to 108 s, against a socket timeout of 120 s. |
+| `test_full_winner.py` waited for a hand-back | As strict, but that can take over 60 s; replaced. Its case with missed puts, which is expected to fail now and then, passed in all 16 runs, so it guards little. |
+| `test_second_site.py` sent one more append | As strict, but still a race; replaced |
+| `test_upgrade.py` removes a map backup before an old monitor starts | As strict: the refusal by the other monitors is now always reached. An old monitor's refusal of a new backup has no test, and had none. |
+| `test_monitoring.py` exempts one metric | As strict: the exemption is an equality, and another case makes that metric's alert fire. |
+| `test_restore_after_voter_change.py` raises etcd's term | As strict: it does so after the check for a stale read, and avoids only a state from which etcd itself does not recover. |
+| The crash test with forks allows further claims on packed blobs | Weaker than the one without forks, which is unchanged: it finds a lost blob, but not a released one that returns as unused. A start gives such claims to all relatives by design. |
+| The model test releases the blobs of a deleted child's records | Acceptable: only those blobs, only with forks, and it still ends with no blob and 0 live bytes. |
+| `IndexCompactionNeverFillsDisk` counts only the failed writes beyond the maintenance reserve | The same bound as before, since that space moved into the reserve file. It can miss the one write that crosses it. |
+| `test_purge_horizon_after_rebuild.py` starts with larger stores | As strict: the rebuild, which needs the checkpoints, still runs on the small one. |
+| The old gateway's put is repeated until its error names the cause | As strict: every attempt must fail, and only the watchdog's error is repeated. |
+| `PastMemberTest` destroys the past member at its release | Stricter |
+
+The verdicts without a run rest on reading alone.
 
 ## Whole runs
 
@@ -89,11 +132,11 @@ sanitizers and fuzzers did not run. What broke between changes that each passed 
 - Nine salvage cases hung, since their `move_primary` relied on graceful restarts doubling the other nodes' probation. They now choose the preferred primary.
 - `release_past_members_unread` was no longer caught, since a second check supplied the payload later. The test now destroys the past member at its release.
 - Two tests of full disks had lost their marks after one pass, and failed in 1 of 8 and 4 of 8 repetitions. Repeat a test before removing its mark.
-- Still intermittent above a load average of 100, with unknown causes: `test_transfer_goes_on_while_its_bytes_move[put]`, also on 34df209, and the setup of `test_reads_continue_after_a_pause_of_the_hung_primary`.
+- Two cases were still intermittent above a load average of 100; see the [later causes](#later-causes).
 
 The long cases then ran on commit 8fb3eca beside a build, without the installation, with a timeout of 400 s in place of 1,200, and were stopped at about 95%. 228 passed or failed as expected. Two reached that timeout
 (`test_former_primary_frees_the_blob_of_a_discarded_put[29000000]`, `test_writes_that_arrive_around_the_expiry_of_their_blobs`), and one failed in the setup above. In `test_slow_downloads_outlive_the_reuse_of_space[1-False-False]`
-four downloads ended with "the old version is gone". That is not explained yet.
+four downloads ended with "the old version is gone". That was [a bug in the store](bugs/slow-removal-ends-downloads.md).
 
 ## Earlier findings
 
@@ -123,8 +166,3 @@ unit would save the repeated parsing of headers; it was not tried, because files
 
 In a new minimal Debian 12 root, `scripts/test` as the only command passed on 2 cores in 44 minutes (release 0.1.0). `scripts/demo` passed the same way on
 16 cores with disk format 2.
-
-### Two setups that failed once
-
-The gate failed on 5fbb680, whose code had passed it. In `test_second_site.py` the mirror saw no rescan, presumably since it read from a follower that lacked the purge horizon; the setup now sends one more append. In `test_full_voter.py`
-a node never reported its filled ext4 as full, presumably since blocks became free again; the setup now keeps filling. Neither failure was reproduced, so both causes are guesses, and the second may be in the store.

@@ -40,7 +40,7 @@ Found by reading, before any test ran:
 **Wrong guess.** I let no snapshot undo a split, reasoning that there is one map history. The simulator's site restore abandoned a split within its first 1,500 seeds, and the client refused all later maps.
 My first fix let the snapshot of any monitor that the client had asked undo a split, and let any monitor's reply settle that a saved cursor was ahead of the map. That was wrong too: in 4 of 20,000 seeds a lagging monitor
 made a stream report a false `loss`. Epochs cannot tell the cases apart, since an abandoned history may have the higher ones. Now a monitor says so itself, with `EpochDenial`, and a cursor holds the epoch to ask about.
-An index server that keeps running also undoes such a split. No test reaches that code: the simulator restores a site only without index servers, since operators wipe them then.
+An index server that keeps running also undoes such a split. `test_running_server_undoes_an_abandoned_split` covers that on real processes.
 
 ## Lifecycle ranges
 

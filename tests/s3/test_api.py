@@ -188,6 +188,11 @@ def test_https_with_trailing_checksums_and_bounded_memory(s3_cluster, bucket, tm
         client.put_object(Bucket=bucket, Key="a", Body=data, ChecksumAlgorithm="CRC32")
         assert read_object(client, bucket, "a") == data
         assert read_peak_memory_bytes(pid) - initial_peak < len(data) // 2
+        # The whole object bypasses the cache, but each of these ranges enters it at its second read.
+        for start in sorted(2 * [*range(0, len(data), 2 * MIB)]):
+            response = client.get_object(Bucket=bucket, Key="a", Range=f"bytes={start}-{start + 2 * MIB - 1}")
+            assert response["Body"].read() == data[start:start + 2 * MIB]
+        assert read_peak_memory_bytes(pid) - initial_peak < len(data) // 2
 
 
 def test_metrics_count_requests(s3_cluster, bucket):

@@ -419,7 +419,6 @@ TEST_F(SmallDiskTest, StartWithoutFreeBlockMakesRoomForItsCheckpoint) {
   EXPECT_EXIT(RunOnSmallDisk([&] { run_test(true); }), testing::ExitedWithCode(0), "");
 }
 
-// Counts the failures of the store's own writes.
 // Counts the writes that fail after the maintenance reserve is used up. The reserve file holds that space, so a merge
 // obtains it through failed writes. The rest of the file is 3/4 of the reserve, which is 1 MiB on a small disk.
 class ObservedFileSystem : public FileSystem {
