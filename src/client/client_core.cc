@@ -153,8 +153,10 @@ class ClientCoreImpl final : public ClientCore {
         context_, std::make_shared<UploadOperation>(*context_, std::move(key), /*is_replayable=*/false));
   }
 
+  // Like an upload it is never shed, since it may continue a response that has begun, as the next part of an object.
   void StartDownload(std::string key, ByteRange range, Callback<Result<std::shared_ptr<Download>>> done) override {
-    if (AcceptKey(key, done)) StartDownloadUntil(context_->ComputeDeadline(), std::move(key), range, std::move(done));
+    if (Status status = ValidateKey(key); !status.ok()) return context_->DeferCallback(std::move(done), status);
+    StartDownloadUntil(context_->ComputeDeadline(), std::move(key), range, std::move(done));
   }
 
  private:

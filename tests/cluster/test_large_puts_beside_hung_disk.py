@@ -5,7 +5,6 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import OK
 
 PAYLOAD = bytes(1_000_000)
@@ -15,7 +14,6 @@ MAX_WAIT_S = 1.5  # The client drops a voter that holds up the others for 0.15 s
 
 @pytest.mark.long
 @pytest.mark.cores(3)
-@mark_known_issue("the puts in flight stall once it has received several hundred MB", is_certain=False)
 def test_large_puts_do_not_wait_for_a_hung_disk(start_cluster):
     cluster = start_cluster(nodes=3, groups=12)
     cluster.wait_until_clean()
@@ -32,4 +30,4 @@ def test_large_puts_do_not_wait_for_a_hung_disk(start_cluster):
         results = run_requests(put_object, [b"clip-%d" % (index % 50) for index in range(PUT_COUNT)])
     cluster.apply_fault("heal", "node:1")
     assert set(results) == {OK}, count_codes(results)
-    assert_promise(max(waits_s) < MAX_WAIT_S, f"the longest puts took {sorted(waits_s)[-5:]} s")
+    assert max(waits_s) < MAX_WAIT_S, f"the longest puts took {sorted(waits_s)[-5:]} s"

@@ -22,7 +22,7 @@ void UploadOperation::AdvanceCandidates() {
   const GroupRow& row = GetRow();
   const auto is_eligible = [&](const Member& member) {
     return Contains(row.voters, member) && context_.map_cache.IsReachable(member, row) &&
-           std::ranges::find(holders_, member, &Holder::member) == holders_.end();
+           std::ranges::find(holders_, member, &Holder::member) == holders_.end() && !ShouldSkipSlowVoter(member);
   };
   std::erase_if(candidates_, [&](const Candidate& candidate) { return !is_eligible(candidate.member); });
   for (const Member& voter : row.voters) {

@@ -146,13 +146,26 @@ Bytes UploadOperation::TakePendingBytes(size_t size) {
   return joined;
 }
 
+// The node copies the blob later, at its own pace. Its window would otherwise set the pace of all its groups' uploads.
+bool UploadOperation::ShouldSkipSlowVoter(const Member& voter) const {
+  const GroupRow& row = GetRow();
+  const auto is_fast = [&](const Member& other) {
+    const NodeRecord& record = context_.map.GetNode(other.node);
+    const auto holder = std::ranges::find(holders_, other, &Holder::member);
+    const bool has_failed = holder != holders_.end() ? holder->failure_count > 0 : chunked_size_ > 0;
+    return context_.map.IsLive(other) && !record.slow && !record.full && !context_.health.IsSuspect(other.node) &&
+           !has_failed;
+  };
+  return context_.map.GetNode(voter.node).slow && std::ranges::count_if(row.voters, is_fast) >= 2;
+}
+
 // While the first chunk is still at hand and no voter has the whole blob, any live voter can join.
 void UploadOperation::AddHolders() {
   if (std::ranges::any_of(holders_, [](const Holder& holder) { return holder.staged_size > 0; })) return;
   const GroupRow& row = GetRow();
   for (const Member& voter : row.voters) {
     if (holders_.size() == holders_.capacity() || !context_.map_cache.IsReachable(voter, row)) continue;
-    if (std::ranges::find(holders_, voter, &Holder::member) != holders_.end()) continue;
+    if (std::ranges::find(holders_, voter, &Holder::member) != holders_.end() || ShouldSkipSlowVoter(voter)) continue;
     // If the primary fails, its replacement then overlaps that of the path.
     const bool is_first = voter == row.primary && std::ranges::none_of(holders_, &Holder::tag);
     holders_.insert(is_first ? holders_.begin() : holders_.end(),
@@ -206,6 +219,8 @@ void UploadOperation::DropHolders() {
                              !KASKADE_PLANTED_BUG("client_waits_for_replaced_store");
     if (holder.staged_size < window_offset_ || (is_replaced && !holder.complete)) {
       drop = true;  // It has lost bytes that only other holders have.
+    } else if (chunked_size_ == 0 && ShouldSkipSlowVoter(holder.member)) {
+      drop = true;
     } else if (ahead_count > 0 && !is_reachable(holder)) {
       drop = !holder.complete;
     } else if (ahead_count > 0 && !IsIdle(holder)) {

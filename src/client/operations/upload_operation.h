@@ -92,6 +92,7 @@ class UploadOperation final : public TransferOperation {
   bool IsIdle(const Holder& holder) const;
   void ReportError(const Status& error);
   Bytes TakePendingBytes(size_t size);
+  bool ShouldSkipSlowVoter(const Member& voter) const;
   void AddHolders();
   bool ShouldDropLaggingHolder(const Holder& holder, bool is_last_spare);
   void DropHolders();

@@ -74,6 +74,31 @@ TEST_F(ForwardingTest, TimeOfTheLaterHopsDoesNotShrinkTheClientsWindow) {
   EXPECT_GE(request_count, 3);
 }
 
+TEST_F(ForwardingTest, VoterWithASlowDiskGetsNoChunk) {
+  map_.nodes[1].slow = true;
+  StartClient();
+  StartPut();
+  EXPECT_THAT(StageUntilWrite().blob_holders, ElementsAre(0, 2));
+  EXPECT_EQ(sent_sizes_[1], 0);
+}
+
+TEST_F(ForwardingTest, VoterWithASlowDiskReplacesAHolderThatFails) {
+  map_.nodes[1].slow = true;
+  StartClient();
+  StartPut();
+  StageFor(3ms);
+  silent_nodes_ = {2};
+  EXPECT_THAT(StageUntilWrite().blob_holders, UnorderedElementsAre(0, 1));
+  EXPECT_EQ(staged_[1], payload_);
+}
+
+TEST_F(ForwardingTest, TwoVotersWithSlowDisksGetAllChunks) {
+  map_.nodes[1].slow = map_.nodes[2].slow = true;
+  StartClient();
+  StartPut();
+  EXPECT_THAT(StageUntilWrite().blob_holders, ElementsAre(0, 1, 2));
+}
+
 class SilentHopTest : public ForwardingTest, public testing::WithParamInterface<NodeId> {};
 INSTANTIATE_TEST_SUITE_P(, SilentHopTest, testing::Values(0, 1, 2));
 

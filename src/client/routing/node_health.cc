@@ -153,7 +153,9 @@ void NodeHealth::RecordMessage(NodeId node, const Message& message) {
   state->is_disconnected = false;
   // Replies to keep-alive requests, whose tag is 0, would postpone the timeouts of other downloads.
   const auto* payload = std::get_if<PayloadReply>(&message);
-  if ((payload != nullptr && payload->header.tag != 0) || std::holds_alternative<StageReply>(message)) {
+  // A node whose disk hangs refuses new chunks at once, which is no progress on the earlier ones.
+  const auto* stage = std::get_if<StageReply>(&message);
+  if ((payload != nullptr && payload->header.tag != 0) || (stage != nullptr && stage->header.code == ReplyCode::kOk)) {
     state->last_transfer_time = clock_.now;
     if (++state->transfer_reply_count % kReplySeriesLength == 0) {
       reply_series_time_ = std::max(reply_series_time_, std::exchange(state->series_start_time, clock_.now));
