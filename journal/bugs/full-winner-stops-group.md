@@ -16,9 +16,12 @@ At first only the successor checked its catch-up. An independent model tester sh
 
 **Tests.** `tests/promises/test_full_winner.py`, `tests/promises/test_hung_disk_without_monitors.py`, and the planted bug `keep_stuck_primary`.
 
-## Open: listings after a delay of the hung primary
+## Listings after a delay of the hung primary
 
 **Found by** a model developer: at a load average of about 90, the listing of `test_reads_continue_beside_a_hung_primary_and_a_full_voter` timed out in 2 of 102 runs, and it also does on a700a50.
 In one of those the primary had changed. A pause of the primary gives the same error in 3 of 3 runs: a takeover then starts a term that the hung and the full voter cannot commit. In the other the error named the first primary, and its cause is unknown.
 
-No fix was built, for the reason under "Rejected". `test_reads_continue_after_a_pause_of_the_hung_primary` is expected to fail.
+No fix was built, for the reason under "Rejected". `test_reads_continue_after_a_pause_of_the_hung_primary` was expected to fail.
+
+It later passed 21 of 21 runs, which proved nothing: its full voter had every record, since the restart in its setup gave that node space. With a disk of 10 MB, and an assertion that the voter is behind,
+it passes 12 of 12, and 3 of 3 without index servers. The takeover still happens, and its term cannot commit, but the listing is served. Which change ended the failure was not determined.

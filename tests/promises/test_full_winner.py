@@ -8,15 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster.bulk_client import BulkClient, make_keys
-from cluster.full_stores import put_past_full_voter, put_until_voter_refuses
+from cluster.full_stores import are_logs_equal, put_past_full_voter, put_until_voter_refuses
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.clients import NativeClient
 from promises.faults import apply_faults, apply_monitor_faults
 from promises.history import Outcome
 from promises.markers import requires_rounds
-
-REASON = "beside a voter that lacks records, a takeover starts a term that cannot commit"
 
 
 def test_primary_pauses_beside_a_full_successor_without_monitors(start_cluster):
@@ -51,8 +49,8 @@ def wait_for_serving_primary(cluster):
 
     def get_settled_report():
         report = cluster.run_json("explain", 0)
-        descriptions = {member["node"]: member.get("description") for member in report["members"]}
-        return descriptions[report["primary"]] == "primary, serving" and report
+        descriptions = {member["node"]: member.get("description", "") for member in report["members"]}
+        return descriptions[report["primary"]].startswith("primary, serving") and report
 
     return wait_until(get_settled_report, "the map's primary serves")["primary"]
 
@@ -63,14 +61,21 @@ def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary, m
     row = cluster.run_json("locate", "key")
     third_voter = row["voters"][2]  # It stays the third voter if a takeover moves the primary to its successor.
     assert row["primary"] != third_voter
-    apply_faults(cluster, "fill-disk", third_voter)
+    if misses_puts:  # A restart would give space to a node with the fault `fill-disk`.
+        apply_faults(cluster, "stop", third_voter)
+        cluster.start(capacity_bytes=10_000_000)  # Applies only to the stopped node.
+        cluster.wait_until_clean()
+    else:
+        apply_faults(cluster, "fill-disk", third_voter)
     with contextlib.closing(NativeClient(cluster.config_path, 5_000)) as client:
         with BulkClient(cluster) as bulk_client:
             assert client.put("unchanged", "first:100", None).outcome is Outcome.OK
             assert client.put("deleted", "first:100", None).outcome is Outcome.OK
             put = functools.partial(bulk_client.put_object, data=bytes(4096))
             if misses_puts:
-                put_past_full_voter(cluster, third_voter, make_keys(600, 1000), put)
+                put_past_full_voter(cluster, third_voter, make_keys(6000, 1000), put)
+                time.sleep(2)  # A catch-up that fits ends in this time.
+                assert not are_logs_equal(cluster)
             else:
                 put_until_voter_refuses(cluster, make_keys(600, 1000), put)
         primary = wait_for_serving_primary(cluster)
@@ -96,6 +101,6 @@ def test_reads_continue_beside_a_hung_primary_and_a_full_voter(start_cluster):
 
 
 @requires_rounds
-@pytest.mark.parametrize("misses_puts", [False, pytest.param(True, marks=mark_known_issue(REASON, is_certain=False))])
+@pytest.mark.parametrize("misses_puts", [False, True])
 def test_reads_continue_after_a_pause_of_the_hung_primary(start_cluster, misses_puts):
     assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary=True, misses_puts=misses_puts)
