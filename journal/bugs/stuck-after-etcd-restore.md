@@ -1,6 +1,6 @@
 # Clients and nodes stayed stuck after a restore of etcd
 
-**Found by** the simulator (`simulator.md`, seed 20813014 among others) and the check of the promises (`promise-check.md`).
+**Found by** the simulator (`simulator.md`, seed 20813014 among others) and the check of the promises (`earlier-promise-checks.md`).
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
