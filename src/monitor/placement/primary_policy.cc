@@ -54,9 +54,9 @@ bool IsLeftToVoters(const EpochBuilder& builder, const ReportTable& reports, con
 std::optional<Member> FindHealthierVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
   const GroupRow& row = builder.GetRow(group);
   const NodeRecord& primary = builder.GetNode(row.primary.node);
-  // A peering primary lists no voter, and a full one may wait for space to retain a value (rule O).
+  // A peering primary lists no voter, and may wait for its disk: to catch up, or to retain a value (rule O).
   const GroupHealth* health = reports.FindHealth(group);
-  const bool knows_followers = health != nullptr && !(primary.full && health->state == GroupState::kPeering);
+  const bool knows_followers = health != nullptr && health->state != GroupState::kPeering;
   Member best = row.primary;
   for (const Member voter : row.voters) {
     const NodeRecord& record = builder.GetNode(voter.node);

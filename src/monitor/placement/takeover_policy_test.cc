@@ -115,6 +115,23 @@ TEST_F(TakeoverPolicyTest, AppointsTheThirdVoterIfTheWinnerHasLostABallotToo) {
   EXPECT_EQ(GetRow().primary, GetThirdVoter(before));
 }
 
+TEST_F(TakeoverPolicyTest, ReplacesASlowWinnerThatCannotEndItsPeering) {
+  cluster_.StartAll();
+  const Member winner = GetSuccessor(GetRow());
+  cluster_.nodes[winner.node].status.slow = true;
+  cluster_.RunFor(2s);
+  ASSERT_TRUE(map_.nodes[winner.node].slow);
+  cluster_.nodes[winner.node].edit_health = [](GroupHealth& health) {
+    health.state = GroupState::kPeering;
+    health.current_voters.clear();
+    health.complete_members.clear();
+  };
+  const Term first_term = GetRow().term;
+  LoseBallot(0, winner);
+  EXPECT_GT(GetRow().term, first_term);
+  EXPECT_NE(GetRow().primary, winner);
+}
+
 TEST_F(TakeoverPolicyTest, NodeThatLosesBallotsInTwoPausesHandsOffItsOtherGroups) {
   cluster_.StartAll();
   const NodeId node = GetRow().primary.node;

@@ -18,6 +18,14 @@ bool HasHungDisk(const Replica& replica) {
   return std::max(statistics.pending_sync_time, statistics.pending_read_time) >= replica.options().hung_disk_timeout;
 }
 
+// A successor whose sync hangs may never catch up, and forms no pair with the third voter. So the old primary keeps the
+// group, or a monitor replaces it. Without monitors only a ballot replaces a primary that has restarted.
+bool DeclinesOffers(const Replica& replica) {
+  const NodeContext& context = replica.context;
+  return context.host.IsMonitored() && replica.row().primary != context.self &&
+         context.store.GetStatistics().pending_sync_time >= replica.options().hung_disk_timeout;
+}
+
 void SendHandoverRequest(const Replica& replica, Member voter) {
   replica.Send(voter, HandoverRequest{replica.MakeHeader(replica.GetIncarnation(voter), /*with_row=*/true)});
 }
@@ -40,6 +48,7 @@ bool IsEligibleForBallot(const Replica& replica, Member peer) {
 bool WinsBallot(const Replica& replica, const Offer& offer) {
   const GroupRow& row = replica.row();
   const GroupHeader& header = offer.header;
+  if (DeclinesOffers(replica)) return false;
   return IsEligibleForBallot(replica, header.sender) && offer.term > std::max(row.term, replica.promised_term()) &&
          RoundDownToEpoch(offer.term) == RoundDownToEpoch(row.term) && offer.term <= GetLastBallotTerm(row.term) &&
          GetBallotOwner(row, offer.term) == replica.context.self &&

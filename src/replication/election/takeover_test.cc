@@ -114,6 +114,14 @@ TEST_F(TakeoverTest, VoterWhoseOfferIsLostReturnsToTheOldPrimaryWithoutAMonitor)
   EXPECT_TRUE(Commits(0, "value"));
 }
 
+TEST_F(TakeoverTest, SuccessorWithAHungSyncLeavesTheGroupToTheOldPrimary) {
+  cluster_.GetStore(1).SetSyncTimes(/*pending_sync_time=*/GroupOptions().hung_disk_timeout, /*last_sync_time=*/{});
+  MakeOffer();
+  cluster_.Write(0, cluster_.MakePut("key", "value"));
+  EXPECT_TRUE(Commits(0, "value"));
+  EXPECT_EQ(CountTakeovers(), 0);
+}
+
 TEST_F(TakeoverTest, VoterThatCannotTakeOverAsksForATermAtOnce) {
   cluster_.Crash(2);
   cluster_.Crash(0);
