@@ -9,7 +9,7 @@
 namespace kaskade {
 namespace {
 
-constexpr size_t kRowsPerCompaction = 64;  // Each row may decode a page of its own.
+constexpr size_t kForeignRowsPerStep = 64;  // Each row may decode and encode a page of its own.
 
 }  // namespace
 
@@ -35,8 +35,7 @@ void MapFollower::Start(uint32_t monitor_index, Epoch epoch) {
 void MapFollower::Reset() {
   map_ = {};
   snapshot_.reset();
-  recent_deltas_.clear();
-  retained_size_ = 0;
+  DiscardDeltas();
 }
 
 void MapFollower::ExpectEpoch(Epoch epoch) {
@@ -110,7 +109,13 @@ void MapFollower::HandleMonitorDisconnect(uint32_t monitor_index) {
 
 TimePoint MapFollower::Poll() {
   // This needs no timer of its own: the heartbeats wake an idle node often enough.
-  if (clock_.now >= foreign_rows_time_) ApplyAllForeignRows();
+  if (clock_.now >= foreign_rows_time_) QueueAllForeignRows();
+  ApplyForeignRowStep();
+  const TimePoint deadline = PollSubscriptions();
+  return foreign_rows_.empty() ? deadline : clock_.now;
+}
+
+TimePoint MapFollower::PollSubscriptions() {
   if (!started_) return kNever;
   if (fetch_deadline_ != kNever) {
     if (clock_.now >= fetch_deadline_) {
@@ -137,7 +142,8 @@ MapUpdate MapFollower::MakeUpdate(Epoch known_epoch) {
   }
   if (!encodings.empty()) return JoinEncodedDeltas(encodings);
   if (!snapshot_) {
-    ApplyAllForeignRows();
+    QueueAllForeignRows();
+    while (!foreign_rows_.empty()) ApplyForeignRowStep();
     snapshot_ = MakeSnapshotUpdate(map_);
   }
   return *snapshot_;
@@ -164,11 +170,7 @@ void MapFollower::UpdateOwnGroups(const MapDelta& delta) {
 
 void MapFollower::RetainDelta(DecodedDelta&& decoded) {
   const MapDelta& delta = decoded.delta;
-  if (delta.base_epoch == 0) {
-    recent_deltas_.clear();
-    retained_size_ = 0;
-    return;
-  }
+  if (delta.base_epoch == 0) return DiscardDeltas();
   const bool has_unapplied_rows = delta.rows.size() < decoded.row_count;
   if (has_unapplied_rows && foreign_rows_time_ == kNever) {
     foreign_rows_time_ = clock_.now + options_.foreign_row_delay +
@@ -178,29 +180,41 @@ void MapFollower::RetainDelta(DecodedDelta&& decoded) {
       {delta.base_epoch, 1 + delta.nodes.size() + decoded.row_count, std::move(decoded.encoding), has_unapplied_rows});
   retained_size_ += recent_deltas_.back().size;
   while (retained_size_ > options_.max_retained_delta_rows) {
-    ApplyForeignRows(recent_deltas_.front());
+    QueueForeignRows(recent_deltas_.front());
     retained_size_ -= recent_deltas_.front().size;
     recent_deltas_.pop_front();
   }
 }
 
-void MapFollower::ApplyForeignRows(RetainedDelta& retained) {
-  if (!std::exchange(retained.has_unapplied_rows, false)) return;
-  KASKADE_COVER("node.foreign_rows_applied");
-  Bytes input = retained.encoding;
-  size_t applied_count = 0;
-  TakeDelta(input, [&](const MapDelta& /*delta*/, GroupId group, const GroupRow& new_row) {
-    const GroupRow* row = map_.groups.Find(group);
-    if (row != nullptr && new_row.version > row->version) map_.groups[group] = new_row;
-    if (++applied_count % kRowsPerCompaction == 0) map_.groups.CompactPages();
-    return false;
-  });
-  map_.groups.CompactPages();
+void MapFollower::DiscardDeltas() {
+  recent_deltas_.clear();
+  retained_size_ = 0;
+  foreign_rows_.clear();
 }
 
-void MapFollower::ApplyAllForeignRows() {
-  for (RetainedDelta& retained : recent_deltas_) ApplyForeignRows(retained);
+void MapFollower::QueueForeignRows(RetainedDelta& retained) {
+  if (!std::exchange(retained.has_unapplied_rows, false)) return;
+  Bytes input = retained.encoding;
+  TakeDelta(input, [&](const MapDelta& /*delta*/, GroupId group, const GroupRow& row) {
+    foreign_rows_.insert_or_assign(group, row);
+    return false;
+  });
+}
+
+void MapFollower::QueueAllForeignRows() {
+  for (RetainedDelta& retained : recent_deltas_) QueueForeignRows(retained);
   foreign_rows_time_ = kNever;
+}
+
+void MapFollower::ApplyForeignRowStep() {
+  if (foreign_rows_.empty()) return;
+  KASKADE_COVER("node.foreign_rows_applied");
+  for (size_t count = 0; count < kForeignRowsPerStep && !foreign_rows_.empty(); ++count) {
+    const auto change = foreign_rows_.extract(foreign_rows_.begin());
+    const GroupRow* row = map_.groups.Find(change.key());
+    if (row != nullptr && change.mapped().version > row->version) map_.groups[change.key()] = change.mapped();
+  }
+  map_.groups.CompactPages();
 }
 
 void MapFollower::RestartFetchTimer() {

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "map/cluster_map.h"
@@ -58,11 +59,14 @@ class MapFollower {
     bool has_unapplied_rows = false;
   };
 
+  TimePoint PollSubscriptions();
   void Subscribe(uint32_t monitor_index);
   void UpdateOwnGroups(const MapDelta& delta);
   void RetainDelta(DecodedDelta&& decoded);
-  void ApplyForeignRows(RetainedDelta& retained);
-  void ApplyAllForeignRows();
+  void DiscardDeltas();
+  void QueueForeignRows(RetainedDelta& retained);
+  void QueueAllForeignRows();
+  void ApplyForeignRowStep();
   void RestartFetchTimer();
 
   const NodeOptions& options_;
@@ -78,6 +82,8 @@ class MapFollower {
   size_t retained_size_ = 0;
   boost::unordered_flat_set<GroupId> own_groups_;  // Those whose row names this node, or that the node holds.
   TimePoint foreign_rows_time_ = kNever;
+  // The latest rows of several deltas, in the order of the map's pages, so that each page is encoded once for all.
+  std::map<GroupId, GroupRow> foreign_rows_;
 
   bool started_ = false;
   std::vector<TimePoint> next_subscription_times_;  // By monitor.
