@@ -68,7 +68,7 @@ struct MonitorOptions {
   Duration settle_time = 500ms;          // A standby assumes that the leader has delivered an epoch after this time.
   // Nodes that an epoch does not name get it one after another during this time, so that its work comes in no burst.
   Duration unaffected_publish_spread = 180ms;
-  // An update for more nodes than this goes to one node of each rack, which passes it on (journal/map-relays.md).
+  // With more nodes than this, a whole map goes to one node of each rack, which passes it on (journal/map-relays.md).
   size_t max_direct_update_count = 128;
   size_t max_relay_receiver_count = 48;
   Duration snapshot_batch_delay = 20ms;  // In such a cluster a snapshot waits this long for more nodes of its rack.

@@ -79,7 +79,7 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
     handle_delta_(delta);
     UpdateOwnGroups(delta);
     RetainDelta(std::move(*decoded));
-    map_.groups.CompactPages();
+    CompactLargeMap();
   }
 }
 
@@ -214,7 +214,11 @@ void MapFollower::ApplyForeignRowStep() {
     const GroupRow* row = map_.groups.Find(change.key());
     if (row != nullptr && change.mapped().version > row->version) map_.groups[change.key()] = change.mapped();
   }
-  map_.groups.CompactPages();
+  CompactLargeMap();
+}
+
+void MapFollower::CompactLargeMap() {
+  if (map_.groups.GetCount() > options_.max_decoded_group_count) map_.groups.CompactPages();
 }
 
 void MapFollower::RestartFetchTimer() {

@@ -67,6 +67,7 @@ class MapFollower {
   void QueueForeignRows(RetainedDelta& retained);
   void QueueAllForeignRows();
   void ApplyForeignRowStep();
+  void CompactLargeMap();
   void RestartFetchTimer();
 
   const NodeOptions& options_;

@@ -47,6 +47,9 @@ struct NodeOptions {
   size_t max_retained_delta_rows = 16384;   // Bounds the deltas that it keeps for clients.
   // The rows of other nodes' groups are applied after a random time between this and twice this.
   Duration foreign_row_delay = 1s;
+  // A map with more groups is kept encoded. That saves 120 bytes a group, but a rack's failure then makes each node
+  // decode and encode all pages (journal/map-pages.md).
+  size_t max_decoded_group_count = 32768;
 
   // The disk is slow once a sync takes `slow_sync_time` and `slow_sync_factor` times as long as usual, and until no
   // sync has for `slow_disk_hold_time`.

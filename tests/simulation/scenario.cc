@@ -62,6 +62,7 @@ void DrawNodeOptions(KeyedRandom& random, NodeOptions& node) {
   node.status_interval = random.DrawDuration(300ms, 1s);
   ShrinkLimit(random, node.max_retained_delta_rows, 1, 20);
   ShrinkTimer(random, node.foreign_row_delay, 5ms);
+  node.max_decoded_group_count = 0;  // Compaction invalidates references to rows, so it is the stricter case.
   node.snapshot_timeout = 300ms;
   node.slow_sync_time = random.DrawDuration(50ms, 200ms);
   node.slow_disk_hold_time = random.DrawDuration(100ms, 1s);

@@ -27,17 +27,32 @@ TEST_F(LargeClusterTest, FirstMapCostsMonitorsOneMessageForEachRack) {
 
 TEST_F(LargeClusterTest, FailedRelayIsReplaced) {
   const NodeId relay = cluster_.relays.back();
-  cluster_.relays.clear();
-  cluster_.map_message_count = 0;
   cluster_.KillNode(relay);
   cluster_.RunFor(1s);
   ASSERT_FALSE(cluster_.map.nodes[relay].up);
+  cluster_.relays.clear();
+  cluster_.map_message_count = 0;
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    if (node == relay) continue;
+    cluster_.nodes[node].map_epoch = 0;
+    cluster_.SendToMonitor(MakeNodePeer(node), 0, MapSubscription{0});
+  }
+  cluster_.RunFor(100ms);
   for (const ScriptedNode& node : cluster_.nodes) EXPECT_TRUE(!node.is_running || node.map_epoch == cluster_.map.epoch);
   EXPECT_THAT(cluster_.relays, testing::AllOf(testing::SizeIs(kRackCount), Each(testing::Ne(relay))));
   EXPECT_LT(cluster_.map_message_count, kNodeCount / 10);
 }
 
-TEST_F(LargeClusterTest, NodeThatMissedRelayedUpdateGetsItDirectly) {
+TEST_F(LargeClusterTest, FailoverIsNotRelayed) {
+  cluster_.relays.clear();
+  cluster_.KillNode(0);
+  cluster_.RunFor(1s);
+  ASSERT_FALSE(cluster_.map.nodes[0].up);
+  for (const ScriptedNode& node : cluster_.nodes) EXPECT_TRUE(!node.is_running || node.map_epoch == cluster_.map.epoch);
+  EXPECT_TRUE(cluster_.relays.empty());
+}
+
+TEST_F(LargeClusterTest, NodeThatMissedDeltaGetsItDirectly) {
   const Epoch previous_epoch = cluster_.map.epoch;
   cluster_.KillNode(0);
   cluster_.RunFor(1s);

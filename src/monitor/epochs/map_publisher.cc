@@ -43,7 +43,7 @@ void MapPublisher::HandleSubscription(PeerId peer, Epoch known_epoch) {
   if (known_epoch == subscriber.large_update_base && clock_.now < subscriber.large_update_expiry) return;
   subscriber.sent_epoch = known_epoch;
   if (known_epoch >= map_.epoch) return;
-  const bool awaits_batch = peer.role == Role::kNode && UsesRelays(map_.nodes.size()) && !FindFirstDelta(known_epoch);
+  const bool awaits_batch = peer.role == Role::kNode && UsesRelays(known_epoch);
   ScheduleUpdate(peer, subscriber, clock_.now + (awaits_batch ? options_.snapshot_batch_delay : Duration()),
                  awaits_batch);
 }
@@ -70,18 +70,15 @@ void MapPublisher::HandleDelta(const MapDelta& delta) {
   const Epoch settled_epoch = GetSettledEpoch();
   if (!delta.nodes.empty()) IndexRacks();
   const std::vector<bool> is_affected = MarkAffectedNodes(delta, map_.nodes.size());
-  const bool relays_to_affected = UsesRelays(std::ranges::count(is_affected, true));
   for (auto& [peer, subscriber] : subscribers_) {
-    const bool is_in_map = peer.id < map_.nodes.size();
     if (peer.role != Role::kNode) {
       ScheduleUpdate(peer, subscriber, clock_.now);
-    } else if (is_leader_ && is_in_map && is_affected[peer.id]) {
-      ScheduleUpdate(peer, subscriber, clock_.now, relays_to_affected);
+    } else if (is_leader_ && peer.id < is_affected.size() && is_affected[peer.id]) {
+      ScheduleUpdate(peer, subscriber, clock_.now, UsesRelays(subscriber.sent_epoch));
     } else if (is_leader_) {
-      const bool is_relayed = is_in_map && UsesRelays(map_.nodes.size());
-      const auto step = static_cast<int>((is_relayed ? rack_indexes_[peer.id] : peer.id) % kSpreadStepCount + 1);
+      const auto step = static_cast<int>(peer.id % kSpreadStepCount + 1);
       ScheduleUpdate(peer, subscriber, clock_.now + options_.unaffected_publish_spread * step / kSpreadStepCount,
-                     is_relayed);
+                     UsesRelays(subscriber.sent_epoch));
     } else if (subscriber.due_time == kNever) {
       subscriber.sent_epoch = std::max(subscriber.sent_epoch, settled_epoch);
     }
@@ -97,7 +94,8 @@ void MapPublisher::SetLeader(bool is_leader) {
   for (auto& [peer, subscriber] : subscribers_) {
     if (peer.role != Role::kNode || subscriber.due_time != kNever) continue;
     subscriber.sent_epoch = std::max(subscriber.sent_epoch, settled_epoch);
-    if (subscriber.sent_epoch < map_.epoch) ScheduleUpdate(peer, subscriber, clock_.now, UsesRelays(map_.nodes.size()));
+    if (subscriber.sent_epoch < map_.epoch)
+      ScheduleUpdate(peer, subscriber, clock_.now, UsesRelays(subscriber.sent_epoch));
   }
 }
 
@@ -207,8 +205,9 @@ void MapPublisher::IndexRacks() {
   }
 }
 
-bool MapPublisher::UsesRelays(size_t node_count) const {
-  return node_count > options_.max_direct_update_count && map_.HasVersion(ClusterVersion::kUpgradedServers);
+bool MapPublisher::UsesRelays(Epoch known_epoch) const {
+  return map_.nodes.size() > options_.max_direct_update_count && map_.HasVersion(ClusterVersion::kUpgradedServers) &&
+         CountUpdateRows(known_epoch) >= map_.groups.GetCount();
 }
 
 void MapPublisher::RetainDelta(const MapDelta& delta) {

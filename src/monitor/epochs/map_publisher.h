@@ -18,8 +18,8 @@ namespace kaskade {
 // subscription that shows its sender to be behind. A node with an epoch of another history gets nothing, since a
 // snapshot would make it delete the groups that it received there.
 //
-// In a large cluster, one node of each rack relays an update to the others (journal/map-relays.md). A node that misses
-// it learns of the epoch from its peers' heartbeats and subscribes again, and is then answered directly.
+// In a large cluster, one node of each rack relays an update of the whole map to the others. Relays of smaller updates
+// lengthen stalls (journal/map-relays.md). A node that misses an update subscribes again.
 class MapPublisher {
  public:
   MapPublisher(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
@@ -65,8 +65,8 @@ class MapPublisher {
   // Returns the number of rows that it has sent.
   size_t SendRelayedUpdate(std::vector<MapReceiver> receivers);
   void IndexRacks();
-  // Whether an update for `node_count` nodes is relayed.
-  bool UsesRelays(size_t node_count) const;
+  // Whether the update from `known_epoch` may be relayed.
+  bool UsesRelays(Epoch known_epoch) const;
   void RetainDelta(const MapDelta& delta);
   // Returns the epoch that was current `settle_time` ago.
   Epoch GetSettledEpoch() const;
