@@ -23,7 +23,7 @@ One mechanism serves four purposes:
 - **Wire and etcd.** A clean row takes about 7 bytes ([wire.md](../docs/wire.md#map-updates)), so a snapshot of the target size is about 0.7 MB with its node records. That is calculated; a unit test bounds the row.
   A row whose version differs from its neighbour's takes 3 to 7 bytes more, so the map of an old cluster is up to twice that.
 - **Snapshots.** A page keeps its encoding until it changes, so a snapshot is a concatenation.
-- **Nodes and commands** parse a snapshot once to validate it, keep the bytes, and decode a page on its first lookup. A node encodes changed pages again and frees their rows.
+- **Nodes and commands** parse a snapshot once to validate it, keep the bytes, and decode a page on its first lookup. Above 32,768 groups, a node encodes changed pages again and frees their rows.
 - **Threads** get decoded pages from one cache, which compares the encodings. Sharing therefore returns by itself once the threads have seen the same changes.
 
 Pages are keyed by ID and not by position, so that they are equal in processes that have reached the same map by different routes. 32 rows is a compromise: a changed foreign row costs a node the decoding and encoding of its page, and each page costs about 130 bytes.
@@ -37,6 +37,18 @@ Pages are keyed by ID and not by position, so that they are equal in processes t
 | The same, 960 nodes and 32,000 groups | 18 MB | 14 MB | Likewise |
 
 [map-relays.md](map-relays.md) has the start and the commands at the target size.
+
+## The cost in a rack's failure
+
+A rack's rows are spread over all pages. A node applied the foreign rows of each delta separately, in one step of its loop, so it decoded and encoded every page several times for one failure.
+At 1,000 nodes, `perf` showed 7 CPU-seconds in `AddRow`, `Encoder::Flush` and `ReadRowBlock` alone during 15 s with four such events.
+
+| Option | Result |
+|---|---|
+| Merge the rows of all retained deltas, and apply 64 in each step | Built. Those functions fell to 4.1 s. False takeovers without index servers: 207 before, 97 and 110 after, on a noisy host. |
+| Keep a map of up to 32,768 groups decoded, as release 0.2.0 did | Built: at most 4 MB. A rack's resume stalls for 41 to 50 ms instead of 58 to 91 ([table](map-relays.md#only-whole-maps-are-relayed)). |
+| Append changed rows to a page's encoding | Not built. It would help larger maps too, but every reader of a page would have to merge. |
+| A longer `foreign_row_delay` | Not tried. `RackShare` reads foreign rows, and would divide the rack's limit by older ones. |
 
 ## What remains
 
