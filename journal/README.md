@@ -181,6 +181,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Checking linearizability on hot keys](history-checker.md)
 - [The promise check](promise-check.md)
 - [The promise checks up to release 0.2.0](earlier-promise-checks.md)
+- [The reproductions of earlier releases, run again](earlier-reproductions.md)
 - [An independent check of witnesses and quarantine](history-check.md)
 - [An independent check of uploads, the bucket fence and lifecycle rules](upload-check.md)
 - [An independent check of log-only voters, sorted segments and credits](full-node-check.md)
