@@ -114,12 +114,12 @@ void ServeRefill(Replica& replica, const RefillRequest& request) {
   std::vector<ObjectReference> objects;
   objects.reserve(page->records.size());
   for (const ObjectRecord& record : page->records) objects.push_back({record.key, record.position});
-  replica.context.store.ReadPackedPayloads(
-      replica.group, std::move(objects),
-      [&host = replica.context.host, receiver = request.page.header.sender.node,
-       page = *std::move(page)](PackedPayloads payloads) mutable {
-        host.SendToNode(receiver, RefillReply{std::move(page), std::move(payloads)});
-      });
+  replica.context.store.ReadPackedPayloads(replica.group, std::move(objects),
+                                           [&host = replica.context.host, receiver = request.page.header.sender.node,
+                                            page = *std::move(page)](PackedPayloads payloads) mutable {
+                                             host.SendToNode(receiver,
+                                                             RefillReply{std::move(page), std::move(payloads)});
+                                           });
 }
 
 }  // namespace kaskade
