@@ -19,7 +19,7 @@ No script showed a lost write or a wrong answer. One found [a new outage](bugs/h
 | 40,000 concurrent requests for one key, and a rack fails | 2 and 4 false down marks, in 2 of 5 runs; no request fails | 34df209 had one in 1 of 3 runs. Probably the machine's load; not repeated on an idle one. |
 | 128 readers of a viral object delay other reads of one gateway thread by at most 250 ms | 260 ms in 1 of 5 runs, and 75 to 137 ms in the others | The script reads its other objects repeatedly, so they are presumably cached too, and share the viral object's [flow](s3-fair-queue.md). 2 MiB at a 129th of the thread's rate in that run, 1.1 GB/s, takes 250 ms. |
 | 1,000 stalled uploads delay a small get by at most 1 s at p99 | 1.4 s in 1 of 2 runs | The miss was at a load average of 297 |
-| Listings over 3 million tombstones delay no get by over 100 ms | 218 ms, and 18 ms in a second run | The miss was at a load average of 286, where gets beside a single listing took up to 66 ms |
+| Listings over 3 million tombstones delay no get by over 100 ms | 218 ms, and 18 ms in a second run | The miss was at a load average of 286, where gets beside a single listing took up to 74 ms |
 | Stand-ins vote as soon with 500,000 objects in a group as with 50,000 | The setup timed out in 2 of 4 runs; the other two held | Its 2 million puts have 150 s |
 
 ## Setups that no longer work
@@ -39,7 +39,7 @@ Each copy below holds.
 | Index servers answer listings, and no native client writes S3 keys | The CPU time of a listing with a delimiter | Counts their time too, over 100,000 keys that it puts through S3, in place of a million |
 | Blobs of up to 1 MiB are packed | The scrub across restarts | Uses larger ones, and restarts every 2 s, since a pass after damage takes 5 s |
 
-The scrub's copy at first failed in 4 of 8 runs, with a pass that ended and had not read the last object. That object was presumably still in the log tail when the pass began, and a restart forgets the second pass for such entries, so it
+The scrub's copy at first failed in 4 of 7 runs, with a pass that ended and had not read the last object. That object was presumably still in the log tail when the pass began, and a restart forgets the second pass for such entries, so it
 waits for the next periodic one. With one more put behind it, 7 of 7 runs held; an eighth failed in its setup.
 
 ## Scripts that exited with 0 and proved nothing
