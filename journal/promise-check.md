@@ -3,7 +3,7 @@
 The simulator, `kaskade bench` and most tests were written together with the product, so they can share its mistakes. This check lists what the brief and the manual promise, records
 what clients send and receive while real processes fail, and tests that record against each promise. Its author wrote none of the product. [Earlier checks](earlier-promise-checks.md) cover the releases up to 0.2.0.
 
-**Result:** no lost write and no wrong answer in 93 runs with 3.8 million requests. It found one stall, two statements of the manual that were too wide, and by reading one defect of load shedding.
+**Result:** no lost write and no wrong answer in 116 runs with 4.9 million requests. It found one stall and another in its fix, two statements of the manual that were too wide, and by reading one defect of load shedding.
 
 ## Method
 
@@ -25,7 +25,7 @@ The checker searches for a linearization of each key without using native versio
 
 ## Promises
 
-The counts are totals of all runs.
+The counts are totals of the first 93 runs.
 
 | Source | Promise | Check | Count |
 |---|---|---|---|
@@ -64,6 +64,7 @@ All ran on a shared 32-core machine, at load averages of 75 to 290. There were 3
 | `c47acc77` | 2000 to 2021, 2100, 2101 | 23 | 1,122,026 | 1,976 | 0 |
 | `d6b133a1` | 3000 to 3020 | 20 | 868,591 | 1,180 | 0 |
 | `facaf4bf` | 4000 to 4012, 4100 | 13 | 646,220 | 773 | 0 |
+| `8e1aedd0` | 5000 to 5021, 6000, 6001 | 23 | 1,071,431 | 1,223 | 7, all of finding 5 |
 
 **The limit of 1 s.** `kaskade bench` ran 240 nodes and 4,000 groups at `d6b133a1` for 12 minutes, with 8 ms syncs: kills, power losses and a pause, two racks of 40, a node that flaps every 20 s, and one that returns after 10 minutes.
 Its 3,659,301 requests had no violation and no failure. From a map change to the first write took at most 185 ms for a node, and 244 ms for a rack. But the run is void, since its generator lagged by 401 ms at p99, and it had two stalls of 3 s.
@@ -75,14 +76,14 @@ The first began 1.5 s after a rack's kill and hit the unaffected groups alike, w
 |---|---|
 | The search against plain enumeration, on 8,000 random histories of keys and buckets | They agree. The model of versions has no such comparison. |
 | 76 mutations of a real record: 41 for the earlier checks, and 35 for versions, policies, lifecycle rules, put order, usage, the cache, shedding and the change stream | Each adds a violation of its kind |
-| A restore of the whole site under load, which does lose writes | Reported in both runs: 337 and 392 histories are not linearizable, and V1, L1, I2 and C3 fail, in one run A1 too |
+| A restore of the whole site under load, which does lose writes | Reported in all 3 runs: 337 to 392 histories are not linearizable. In the two that I read, V1, L1, I2 and C3 fail too, and in one A1. |
 | The former control: a disk is rolled back while the monitors and the other holder are down | It no longer loses a write, and is now a scenario |
 
 The checks that compare one value at once have no mutation: Q1, Q2, H1's placement, W1's epoch, L2, and those of the operator's commands.
 
 ## Findings
 
-**1. Large puts stall beside a hung disk. Open.** Two puts took 5 s although their groups had two working voters. Without the second fault and on a quieter machine, it reduced to this: 6 nodes, 100 threads that each put 1 MB a second,
+**1. Large puts stall beside a hung disk. [Fixed](bugs/large-puts-wait-for-hung-disk.md).** Two puts took 5 s although their groups had two working voters. Without the second fault and on a quieter machine, it reduced to this: 6 nodes, 100 threads that each put 1 MB a second,
 and one disk whose syncs hang, or take 8 or 30 s.
 
 | | Median | p90 | Longest |
@@ -93,6 +94,7 @@ and one disk whose syncs hang, or take 8 or 30 s.
 
 The puts that are in flight stall together, after 6 to 7 s, and after 3.7 s at twice the rate. So a number of bytes triggers it, probably the node's limit of 256 MiB of unwritten chunks. I did not trace it further.
 `tests/cluster/test_large_puts_beside_hung_disk.py` reproduces it. With puts of 4 MB from 60 threads, the p90 is 1.1 to 1.3 s throughout, against 0.7 to 0.95 s in 0.2.0 and 0.1 s without the fault.
+After the fix the longest put of 1 MB took 0.4 s in 2 runs. With 4 MB the p90 was 0.2 s, and the longest put 2.4 s.
 
 *Wrong guess:* that the transfer scheduler had caused it, since 0.2.0 showed no stall in 6 runs. But that release has no action `block-disk`, so those runs had no fault.
 
@@ -101,10 +103,15 @@ still reorder running puts, as [the design](s3-put-order.md) accepts, and the ma
 
 **3. The sweeper can cancel PutBucketVersioning.** About 1% of them got `SlowDown`, some within 0.2 s and without a fault, with a sweep every second. A repetition succeeds. The manual had named only the writes that cancel it after 10 s, and is corrected.
 
-**4. Load shedding can cut a running download of a multipart object. Found by reading, and not reproduced.** `ObjectReader::OpenNextPart` starts each part as a new request, which a client that sheds load refuses, and the response has then begun.
+**4. Load shedding can cut a running download of a multipart object. Found by reading, not reproduced, and fixed by exempting downloads.** `ObjectReader::OpenNextPart` starts each part as a new request, which a client that shed load refused after the response had begun.
+A gateway's uncached gets are all downloads, so those are no longer shed.
 
 The reproduction failed because a gateway seldom sheds. Batch deletes of 40,000 keys a second at a gateway that was stopped 80% of the time were shed in 1 of 4 runs, and in none of 9 further attempts with other rates and pauses.
 In five of those, gets that arrived later stayed unanswered for seconds. So the backlog seems to form before the requests reach the client, whose queue is all that the shedding watches.
+
+**5. The fix of finding 1 skips a healthy voter.** A node keeps its slow mark for a while after its disk has recovered, and only a third of the nodes can have one. If another disk then hangs, it stays unmarked, and uploads
+use it in place of the healthy one. On 3 nodes, puts of 3 MB from 16 threads took 1.7 to 2.6 s at the median, against 0.2 to 0.4 s before that fix, in 2 runs each. Without pauses between the puts, some took 15 s.
+`tests/cluster/test_large_puts_beside_outdated_slow_mark.py` reproduces it.
 
 **Not defects.**
 
