@@ -96,4 +96,4 @@ and 11.9 million with 6 and two. It confirmed one gap that [the check of listing
 For the first I tried to avoid a new field. The row version does not give the term after a change of voters. Treating every pair that has not applied `source` as undecided would stall listings whenever a primary dies between a commit and its notice.
 The field is an extension that is absent in a steady term. A consumer that is older than it cannot decode such a reply, so index servers must be upgraded before the nodes of a cluster that already runs the feed.
 
-The model has no purges. A delete that the restored history has at an index of the cursor's trailing no-ops, and has already purged, would go unnoticed.
+The model had no purges, so I could only reason that a delete at an index of the cursor's trailing no-ops would go unnoticed once the restored history had purged it. [That was real](bugs/purged-delete-under-abandoned-no-ops.md).

@@ -36,6 +36,11 @@ struct History {
     return index;
   }
   int FindChange(int index) const { return FindNewest(index, 1 << kPut | 1 << kDelete); }
+  // Like FindChange, but returns 0 for a tombstone through `purge_horizon`.
+  int FindRecord(int index, int purge_horizon) const {
+    index = FindChange(index);
+    return index != 0 && index <= purge_horizon && kinds[index - 1] == kDelete ? 0 : index;
+  }
   Position GetVersion(int index) const {
     index = FindChange(index);
     return index != 0 && kinds[index - 1] == kPut ? GetPosition(index) : Position();
@@ -46,7 +51,7 @@ struct History {
 struct Cursor {
   Position version;  // The consumer's copy of the observed key.
   Position source, last_request;
-  Byte position;
+  Byte position, start_index;
 };
 
 struct State {
@@ -60,7 +65,8 @@ struct State {
 // clang-format off
 #define MUTANTS(X) \
   X(none) X(accept_unchecked_page) X(ignore_term_ends) X(ignore_requests_of_lower_term) X(ignore_records_before_source) \
-  X(ignore_contradiction) X(ignore_shorter_pair) X(confirm_undecided_pair) X(decide_by_applied_term) X(check_source_position)
+  X(ignore_contradiction) X(ignore_shorter_pair) X(confirm_undecided_pair) X(decide_by_applied_term) X(check_source_position) \
+  X(ignore_purge_after_request)
 // clang-format on
 #define DECLARE(name) name,
 #define QUOTE(name) #name,
@@ -77,8 +83,8 @@ bool Contradicts(Position source, Position applied) {
 }
 
 // FeedPageServer::CheckSource, on a voter that has applied `applied_index`. It knows the last request of each term, and
-// the newest record of each key.
-bool HasForked(const History& history, int applied_index, const Cursor& cursor) {
+// the newest record of each key, apart from a tombstone through `purge_horizon`.
+bool HasForked(const History& history, int applied_index, int purge_horizon, const Cursor& cursor) {
   const Position request = MUTATED(check_source_position) ? cursor.source : cursor.last_request;
   bool is_present = request.index == 0 || MUTATED(ignore_term_ends);
   bool has_unseen_request = false;
@@ -90,7 +96,8 @@ bool HasForked(const History& history, int applied_index, const Cursor& cursor) 
   }
   if (!is_present || (has_unseen_request && !MUTATED(ignore_requests_of_lower_term))) return true;
   for (int index = request.index + 1; index <= cursor.source.index; ++index) {
-    if (index != history.FindChange(applied_index) && index != history.FindNewest(applied_index, 1 << kOtherPut))
+    if (index != history.FindRecord(applied_index, purge_horizon) &&
+        index != history.FindNewest(applied_index, 1 << kOtherPut))
       continue;
     return history.terms[index - 1] > cursor.source.term && !MUTATED(ignore_records_before_source);
   }
@@ -103,20 +110,30 @@ void ResetAfterLoss(State& state) {
 }
 
 // FeedCursor::HandlePage. A pushed page is not checked.
-void HandlePage(State& state, int applied_index, int through_index, bool is_pushed) {
+void HandlePage(State& state, int applied_index, int through_index, int purge_horizon, bool is_pushed) {
   const History& history = state.history;
   Cursor& cursor = state.cursor;
   const Position applied = history.GetPosition(applied_index);
   const Position last_request = history.GetLastRequest(applied_index);
   const bool needs_check = cursor.source.index != 0 && applied.term > cursor.source.term;
-  if (Contradicts(cursor.source, applied) || (needs_check && !is_pushed && HasForked(history, applied_index, cursor))) {
+  if (Contradicts(cursor.source, applied) ||
+      (needs_check && !is_pushed && HasForked(history, applied_index, purge_horizon, cursor))) {
     return ResetAfterLoss(state);
   }
   if (needs_check && is_pushed && last_request != cursor.last_request && !MUTATED(accept_unchecked_page)) return;
   if (applied < cursor.source) return;
+  if (cursor.position == 0) cursor.start_index = applied_index;
+  int max_horizon = std::max(cursor.position, cursor.start_index);
+  if (needs_check && cursor.position != 0 && last_request != cursor.last_request &&
+      !MUTATED(ignore_purge_after_request))
+    max_horizon = std::min<int>(max_horizon, cursor.last_request.index);
   cursor.source = applied;
   cursor.last_request = last_request;
-  const int record_index = history.FindChange(applied_index);
+  if (purge_horizon > max_horizon) {
+    cursor = {.source = applied, .last_request = last_request};
+    return;
+  }
+  const int record_index = history.FindRecord(applied_index, purge_horizon);
   if (record_index > cursor.position && record_index <= through_index)
     cursor.version = history.GetVersion(record_index);
   cursor.position = std::max<int>(cursor.position, through_index);
@@ -151,6 +168,7 @@ struct RestoreModel {
     const auto step = [&](Action action, auto change) {
       State next = state;
       change(next);
+      if (!has_purges) next.cursor.start_index = 0;  // Only a purge reads it.
       visit(next, action);
     };
     const History& history = state.history;
@@ -175,11 +193,16 @@ struct RestoreModel {
       }
     }
     for (int applied_index = 1; applied_index <= history.size; ++applied_index) {
-      step({"push_page(%d)", Byte(applied_index)},
-           [&](State& next) { HandlePage(next, applied_index, applied_index, /*is_pushed=*/true); });
+      step({"push_page(%d)", Byte(applied_index)}, [&](State& next) {
+        HandlePage(next, applied_index, applied_index, /*purge_horizon=*/0, /*is_pushed=*/true);
+      });
       for (int through_index = 0; through_index <= applied_index; ++through_index) {
-        step({"query_page(%d) through %d", Byte(applied_index), Byte(through_index)},
-             [&](State& next) { HandlePage(next, applied_index, through_index, /*is_pushed=*/false); });
+        for (int purge_horizon = 0; purge_horizon <= (has_purges ? applied_index : 0); ++purge_horizon) {
+          step(
+              {"query_page(%d) through %d, purged through %d", Byte(applied_index), Byte(through_index),
+               Byte(purge_horizon)},
+              [&](State& next) { HandlePage(next, applied_index, through_index, purge_horizon, /*is_pushed=*/false); });
+        }
       }
     }
     if (history.size < state.cursor.source.index) step({"poll_shorter_pair"}, ResetAfterLoss);
@@ -198,6 +221,7 @@ struct RestoreModel {
   }
 
   int entry_count, term_count, restore_count;
+  bool has_purges;
 };
 
 }  // namespace
@@ -205,7 +229,8 @@ struct RestoreModel {
 int main(int argument_count, char** argument_values) {
   Arguments arguments(argument_count, argument_values);
   const RestoreModel model{std::min(arguments.TakeInteger("entries", 4), kMaxLogSize),
-                           arguments.TakeInteger("terms", 3), arguments.TakeInteger("restores", 1)};
+                           arguments.TakeInteger("terms", 3), arguments.TakeInteger("restores", 1),
+                           arguments.TakeInteger("purge", 0) != 0};
   for (size_t index = 0; index < std::size(kMutantNames); ++index) {
     if (arguments.TakeMutant(kMutantNames[index])) mutant = Mutant(index);
   }

@@ -1,5 +1,6 @@
 """An index server whose rows are not those of the cluster's history shows none of them."""
 
+import itertools
 import json
 import shutil
 
@@ -17,6 +18,7 @@ from cluster.index_servers import (
     wait_until_current,
 )
 from promises.faults import apply_faults, apply_monitor_faults, copy_etcd_directories
+from s3.test_clock_step_after_purge import purge_tombstones
 
 OLD_KEYS, LOST_KEYS, NEW_KEYS = (make_keys(count, 8, prefix) for count, prefix in ((40, b"o"), (40, b"l"), (200, b"n")))
 
@@ -121,6 +123,60 @@ def test_whole_site_is_restored(start_cluster, action, lost_count, new_count):
         cluster.apply_fault(fault, "index:0")
     wait_until_current(cluster)
     assert_contents(cluster, keys)
+
+
+def read_indexes(cluster, field):
+    return {member.get(field, 0) for member in cluster.run_json("explain", 0)["members"]}
+
+
+def get_last_index(cluster):
+    return max(read_indexes(cluster, "last_index"))
+
+
+def restart_primary(cluster):
+    primary = cluster.run_json("locate", "key")["primary"]
+    for fault in ("stop", "restart"):
+        apply_faults(cluster, fault, primary)
+    cluster.wait_until_clean()
+
+
+@pytest.mark.long
+def test_restored_site_purges_a_delete_at_the_index_of_an_abandoned_no_op(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, index_servers=1)
+    put_keys(cluster, [b"deleted", b"kept"])
+    save_site(cluster)
+    min_source_index = get_last_index(cluster) + 14
+    while get_last_index(cluster) < min_source_index:
+        restart_primary(cluster)
+    wait_until(lambda: len(read_indexes(cluster, "commit_index")) == 1, "every voter has applied the last no-op")
+    assert_contents(cluster, [b"deleted", b"kept"])
+    read_change_kinds(cluster)
+    cluster.apply_fault("stop", "index:0")
+    source_index, abandoned_epoch = get_last_index(cluster), cluster.run_json("status")["epoch"]
+
+    restore_site(cluster)
+
+    def pass_abandoned_epoch():
+        for fault in ("stop", "restart"):
+            apply_monitor_faults(cluster, fault)
+        cluster.run("throttle", f"{next(throttle_rates)}GB")
+        return cluster.run_json("status")["epoch"] > abandoned_epoch
+
+    throttle_rates = itertools.count(1)
+    wait_until(pass_abandoned_epoch, "the epoch exceeds the abandoned one")
+    restart_primary(cluster)
+    delete_keys(cluster, [b"deleted"])
+    put_keys(cluster, [b"kept"])
+    purge_tombstones(cluster)
+    assert get_last_index(cluster) <= source_index  # So the purge horizon is too.
+    # Rules F4 and F6 would notice a voter that is still at `source_index`, or any new record before it.
+    while get_last_index(cluster) < source_index + 6:
+        put_keys(cluster, [b"kept", b"commits-the-delete"])
+
+    cluster.apply_fault("restart", "index:0")
+    wait_until_current(cluster)
+    assert b"deleted" not in list_keys(cluster)
+    assert "rescan-end" in read_change_kinds(cluster)
 
 
 @pytest.mark.parametrize("action", ["none", "pause"])

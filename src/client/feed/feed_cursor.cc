@@ -23,10 +23,14 @@ FeedStep FeedCursor::HandlePage(const FeedPage& page) {
                           page.checked_source == source || KASKADE_PLANTED_BUG("feed_accepts_unchecked_page");
   if (is_checked && (page.after_index <= position || KASKADE_PLANTED_BUG("feed_accepts_page_after_gap")) &&
       (page.applied >= source || KASKADE_PLANTED_BUG("feed_accepts_lagging_source"))) {
+    if (position == 0 || KASKADE_PLANTED_BUG("feed_raises_start_index")) start_index = page.applied.index;
+    LogIndex max_horizon = std::max(position, start_index);
+    // A restored history may have a delete in place of the no-ops before `source`, which only its tombstone shows.
+    if (position != 0 && page.applied.term > source.term && page.last_request != last_request)
+      max_horizon = std::min(max_horizon, last_request.index);
     source = page.applied;
     last_request = page.last_request;
-    if (position == 0 || KASKADE_PLANTED_BUG("feed_raises_start_index")) start_index = page.applied.index;
-    if (page.purge_horizon > std::max(position, start_index) && !KASKADE_PLANTED_BUG("feed_ignores_purge_horizon")) {
+    if (page.purge_horizon > max_horizon && !KASKADE_PLANTED_BUG("feed_ignores_purge_horizon")) {
       step.reset = FeedReset::kPurge;
       position = start_index = 0;
     } else {

@@ -63,6 +63,21 @@ TEST(FeedCursorTest, TakesRequestsOfALaterTermOnlyFromAVoterThatHasCheckedItsSou
   EXPECT_EQ(cursor.HandlePage(page).reset, FeedReset::kLoss);
 }
 
+TEST(FeedCursorTest, ResetsIfALaterTermWithRequestsHasPurgedPastItsLastRequest) {
+  const FeedCursor cursor{.position = 7, .source = {3, 7}, .last_request = {1, 5}};
+  const auto get_reset = [&](LogPosition applied, LogPosition last_request, LogIndex purge_horizon) {
+    FeedPage page = MakePage(7, applied.index, applied.index, purge_horizon);
+    page.applied = applied;
+    page.last_request = last_request;
+    page.checked_source = cursor.source;
+    return FeedCursor(cursor).HandlePage(page).reset;
+  };
+  EXPECT_EQ(get_reset({4, 9}, {4, 9}, 7), FeedReset::kPurge);
+  EXPECT_EQ(get_reset({4, 9}, {4, 9}, 5), FeedReset::kNone);
+  EXPECT_EQ(get_reset({4, 9}, {1, 5}, 7), FeedReset::kNone);
+  EXPECT_EQ(get_reset({3, 9}, {3, 9}, 7), FeedReset::kNone);
+}
+
 TEST(FeedCursorTest, CoversNoLogOfItsLengthInAnotherTerm) {
   const FeedCursor cursor{.position = 5, .source = {2, 5}};
   for (const uint64_t term : {1, 2, 3}) {
