@@ -82,7 +82,7 @@ With 1,219 cases, about every second gate failed again. Guesses had removed none
 | `test_slow_downloads_outlive_the_reuse_of_space[1-False-False]` | 0 of 12 runs, but 5 of 6 with a stalled remover | [The store dropped blobs that were being read](bugs/slow-removal-ends-downloads.md) | 0 of 6 with that stall |
 | `test_second_site.py` saw no rescan | After one `changes` had shown a rescan, 1 of 48 further ones did not | Any member serves pages, and each learns of a purge at its own time. One more append had only made that rarer. | The mirror gets the output that showed it |
 
-One cause is still a guess. In `test_full_voter.py` a node once never reported its filled ext4 as full, presumably since blocks became free again; the setup now keeps filling.
+One cause is still a guess. In `test_full_voter.py` a node once never reported its filled ext4 as full, presumably since blocks became free again. The setup now keeps filling, and passed 48 of 48 runs.
 
 ### A review of changed tests
 
@@ -93,7 +93,7 @@ These changes had made a failing test pass. Someone who had not written them com
 | The HTTPS memory test got `--cache-mib=16` | As strict for streaming, but its object now bypassed the cache. **Restored:** it also reads the object through the cache, under the same limit. With a cache of 400 MiB that check fails. |
 | The coverage name of an index server's undo of a split was removed | **Restored** as `test_running_server_undoes_an_abandoned_split`. Without the reset of the rows, both of its cases fail. |
 | `test_overtaken_uploads_keep_their_memory_on_slow_links[0]` may time out | **Weaker, and stays so:** it is a [known issue](bugs/repeated-chunks-on-slow-links.md). An error response still fails it. Four runs passed in 85 to 108 s, against a socket timeout of 120 s. |
-| `test_full_winner.py` waited for a hand-back | As strict, but that can take over 60 s; replaced. Its case with missed puts, which is expected to fail now and then, passed in all 16 runs, so it guards little. |
+| `test_full_winner.py` waited for a hand-back | As strict, but that can take over 60 s; replaced. Its cases with missed puts passed in all 16 runs, since a restart had given the voter space. They now assert that it is behind, which is stricter, and passed 12 of 12 runs. |
 | `test_second_site.py` sent one more append | As strict, but still a race; replaced |
 | `test_upgrade.py` removes a map backup before an old monitor starts | As strict: the refusal by the other monitors is now always reached. An old monitor's refusal of a new backup has no test, and had none. |
 | `test_monitoring.py` exempts one metric | As strict: the exemption is an equality, and another case makes that metric's alert fire. |
@@ -104,6 +104,8 @@ These changes had made a failing test pass. Someone who had not written them com
 | `test_purge_horizon_after_rebuild.py` starts with larger stores | As strict: the rebuild, which needs the checkpoints, still runs on the small one. |
 | The old gateway's put is repeated until its error names the cause | As strict: every attempt must fail, and only the watchdog's error is repeated. |
 | `PastMemberTest` destroys the past member at its release | Stricter |
+| `QuarantineTest.WaitsWithoutSpace` denies the urgent credit | As strict for the new rule, and its second half now runs on an exhausted store |
+| `LargeClusterTest.FailedRelayIsReplaced` requests whole maps | As strict: only those are relayed now, and the assertions are the same |
 
 The verdicts without a run rest on reading alone.
 
