@@ -5,7 +5,6 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import OK
 
 PAYLOAD = bytes(3_000_000)
@@ -14,7 +13,6 @@ MAX_WAIT_S = 4  # The client drops a voter that holds up the others for 0.15 s.
 
 @pytest.mark.long
 @pytest.mark.cores(2)
-@mark_known_issue("uploads skip the marked voter, and wait for the hung one", is_certain=False)
 def test_large_puts_use_the_healthy_voter_that_is_marked_slow(start_cluster):
     cluster = start_cluster(nodes=3, groups=12)
     cluster.wait_until_clean()
@@ -37,4 +35,4 @@ def test_large_puts_use_the_healthy_voter_that_is_marked_slow(start_cluster):
         results = run_requests(put_object, make_keys(48, 16))
     cluster.apply_fault("heal", "node:1")
     assert set(results) == {OK}, count_codes(results)
-    assert_promise(max(waits_s) < MAX_WAIT_S, f"the longest puts took {sorted(waits_s)[-5:]} s")
+    assert max(waits_s) < MAX_WAIT_S, f"the longest puts took {sorted(waits_s)[-5:]} s"

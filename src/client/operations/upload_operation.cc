@@ -17,6 +17,8 @@ namespace {
 
 // Going on with a single holder risks the upload, so the last but one gets this many lag timeouts.
 constexpr int kLastSpareFactor = 8;
+// A holder that was dropped counts as lagging for this many lag timeouts, in all uploads of the client.
+constexpr int kLagMemoryFactor = 8;
 
 }  // namespace
 
@@ -146,17 +148,21 @@ Bytes UploadOperation::TakePendingBytes(size_t size) {
   return joined;
 }
 
+UploadOperation::VoterSpeed UploadOperation::GetVoterSpeed(NodeId node) {
+  if (!IsDue(context_.health.GetUploadLagTime(node) + kLagMemoryFactor * context_.options.lag_timeout))
+    return VoterSpeed::kLagging;
+  return context_.map.GetNode(node).slow ? VoterSpeed::kMarkedSlow : VoterSpeed::kNormal;
+}
+
 // The node copies the blob later, at its own pace. Its window would otherwise set the pace of all its groups' uploads.
-bool UploadOperation::ShouldSkipSlowVoter(const Member& voter) const {
-  const GroupRow& row = GetRow();
-  const auto is_fast = [&](const Member& other) {
-    const NodeRecord& record = context_.map.GetNode(other.node);
+bool UploadOperation::ShouldSkipSlowVoter(const Member& voter) {
+  const VoterSpeed speed = GetVoterSpeed(voter.node);
+  const auto is_faster = [&](const Member& other) {
     const auto holder = std::ranges::find(holders_, other, &Holder::member);
-    const bool has_failed = holder != holders_.end() ? holder->failure_count > 0 : chunked_size_ > 0;
-    return context_.map.IsLive(other) && !record.slow && !record.full && !context_.health.IsSuspect(other.node) &&
-           !has_failed;
+    return GetVoterSpeed(other.node) > speed && context_.map.IsLive(other) && !context_.map.GetNode(other.node).full &&
+           !context_.health.IsSuspect(other.node) && (holder == holders_.end() || holder->failure_count == 0);
   };
-  return context_.map.GetNode(voter.node).slow && std::ranges::count_if(row.voters, is_fast) >= 2;
+  return speed != VoterSpeed::kNormal && std::ranges::count_if(GetRow().voters, is_faster) >= 2;
 }
 
 // While the first chunk is still at hand and no voter has the whole blob, any live voter can join.
@@ -165,7 +171,11 @@ void UploadOperation::AddHolders() {
   const GroupRow& row = GetRow();
   for (const Member& voter : row.voters) {
     if (holders_.size() == holders_.capacity() || !context_.map_cache.IsReachable(voter, row)) continue;
-    if (std::ranges::find(holders_, voter, &Holder::member) != holders_.end() || ShouldSkipSlowVoter(voter)) continue;
+    if (std::ranges::find(holders_, voter, &Holder::member) != holders_.end()) continue;
+    if (ShouldSkipSlowVoter(voter)) {
+      has_skipped_voter_ = true;
+      continue;
+    }
     // If the primary fails, its replacement then overlaps that of the path.
     const bool is_first = voter == row.primary && std::ranges::none_of(holders_, &Holder::tag);
     holders_.insert(is_first ? holders_.begin() : holders_.end(),
@@ -224,8 +234,12 @@ void UploadOperation::DropHolders() {
     } else if (ahead_count > 0 && !is_reachable(holder)) {
       drop = !holder.complete;
     } else if (ahead_count > 0 && !IsIdle(holder)) {
-      drop = ShouldDropLaggingHolder(holder, ahead_count == 1);
-      if (drop) RecordFailure(candidates_.emplace_back(Candidate{.member = holder.member}));
+      drop = ShouldDropLaggingHolder(holder, ahead_count == 1 && !(has_skipped_voter_ && holders_.size() == 2));
+      if (drop) {
+        has_skipped_voter_ = false;
+        if (!HasNodeFailed(holder.member.node)) context_.health.RecordUploadLag(holder.member.node);
+        RecordFailure(candidates_.emplace_back(Candidate{.member = holder.member}));
+      }
     } else {
       const bool has_complete_holder = std::ranges::any_of(holders_, &Holder::complete);
       drop = !holder.complete && ((window_offset_ == 0 && !Contains(row.voters, holder.member)) ||

@@ -44,6 +44,9 @@ class UploadOperation final : public TransferOperation {
  private:
   using Path = boost::container::static_vector<NodeId, kReplicaCount>;
 
+  // In ascending order. What the client has just seen counts more than the map's mark, which may be outdated.
+  enum class VoterSpeed : uint8_t { kLagging, kMarkedSlow, kNormal };
+
   struct Holder {
     Member member;
     Path path;                                     // The holders that forward its chunks, in that order.
@@ -92,7 +95,8 @@ class UploadOperation final : public TransferOperation {
   bool IsIdle(const Holder& holder) const;
   void ReportError(const Status& error);
   Bytes TakePendingBytes(size_t size);
-  bool ShouldSkipSlowVoter(const Member& voter) const;
+  VoterSpeed GetVoterSpeed(NodeId node);
+  bool ShouldSkipSlowVoter(const Member& voter);
   void AddHolders();
   bool ShouldDropLaggingHolder(const Holder& holder, bool is_last_spare);
   void DropHolders();
@@ -172,6 +176,7 @@ class UploadOperation final : public TransferOperation {
   uint64_t last_rank_ = 0;
   bool is_star_ = false;             // The first holder forwards to both others.
   bool has_no_space_reply_ = false;  // Since the last progress.
+  bool has_skipped_voter_ = false;   // It can replace a holder that lags.
   bool accepts_one_holder_ = false;
   TimePoint progress_time_;
 };

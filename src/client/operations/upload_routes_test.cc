@@ -92,6 +92,21 @@ TEST_F(ForwardingTest, VoterWithASlowDiskReplacesAHolderThatFails) {
   EXPECT_EQ(staged_[1], payload_);
 }
 
+TEST_F(ForwardingTest, NextUploadPrefersAVoterThatIsMarkedSlowToOneThatHasLagged) {
+  map_.nodes[1].slow = true;
+  StartClient();
+  StartPut();
+  StageFor(3ms);
+  hung_nodes_ = {2};
+  Deliver(0, WriteReply{.header = MakeHeader(StageUntilWrite().header.tag)});
+  result_.reset();
+  staged_.clear();
+  const TimePoint start_time = clock_.now;
+  StartPut();
+  EXPECT_THAT(StageUntilWrite().blob_holders, UnorderedElementsAre(0, 1));
+  EXPECT_LT(clock_.now - start_time, options_.lag_timeout);
+}
+
 TEST_F(ForwardingTest, TwoVotersWithSlowDisksGetAllChunks) {
   map_.nodes[1].slow = map_.nodes[2].slow = true;
   StartClient();

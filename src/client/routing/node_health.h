@@ -96,6 +96,13 @@ class NodeHealth {
   void RecordUploadSpeed(NodeId node, UploadSpeed speed) {
     if (NodeState* state = FindState(node)) state->upload_speed = speed;
   }
+  // When an upload last dropped `node`, which was running, because it lagged behind the other holders.
+  TimePoint GetUploadLagTime(NodeId node) const {
+    return node < nodes_.size() ? nodes_[node].upload_lag_time : TimePoint::min();
+  }
+  void RecordUploadLag(NodeId node) {
+    if (NodeState* state = FindState(node)) state->upload_lag_time = clock_.now;
+  }
 
   // Returns whether `node` is one of few suspects. Then hedges around it are free, so a rack loss spends no credit,
   // while an overload, which delays all nodes, does.
@@ -105,6 +112,7 @@ class NodeHealth {
   struct NodeState {
     TimePoint last_message_time = TimePoint::min();
     TimePoint last_transfer_time = TimePoint::min();
+    TimePoint upload_lag_time = TimePoint::min();
     TimePoint series_start_time = TimePoint::min();  // Of its current series of transfer replies.
     TimePoint check_time = kNever;                   // The send time of the request or ping that started the check.
     TimePoint ping_time = TimePoint::min();

@@ -73,7 +73,7 @@ class UploadFixture : public TransferFixture {
       stage.chunk = read.chunk;
     }
     if (IsDiscardRequest(stage)) staged_[node].clear();
-    if (stage.header.tag != 0) {
+    if (stage.header.tag != 0 && (!hung_nodes_.contains(node) || IsSizeQuery(stage))) {
       std::string& staged = staged_[node];
       ReplyCode code = full_nodes_.contains(node) && !IsSizeQuery(stage) ? ReplyCode::kNoSpace : ReplyCode::kOk;
       if (stage.offset > staged.size()) code = code == ReplyCode::kOk ? ReplyCode::kPayloadMissing : code;
@@ -139,6 +139,7 @@ class UploadFixture : public TransferFixture {
   std::set<std::pair<NodeId, NodeId>> cut_links_;
   std::set<NodeId> silent_nodes_;
   std::set<NodeId> full_nodes_;
+  std::set<NodeId> hung_nodes_;  // They answer pings and forward chunks, but stage none.
   std::optional<Result<Version>> result_;
 };
 
