@@ -180,6 +180,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Making the Spin model small enough for CI](model-checking.md)
 - [Checking linearizability on hot keys](history-checker.md)
 - [The promise check](promise-check.md)
+- [A check of the last changes to purges, discards and the feed](late-changes-check.md)
 - [The promise checks up to release 0.2.0](earlier-promise-checks.md)
 - [The reproductions of earlier releases, run again](earlier-reproductions.md)
 - [An independent check of witnesses and quarantine](history-check.md)
