@@ -289,7 +289,7 @@ std::optional<FeedQuery> SliceFollower::MakeQuery(NodeId node, GroupId group_id)
   const GroupIndex index = group_indexes_.at(group_id);
   GroupState& group = groups_[index];
   group.is_page_queued = false;
-  if (!NeedsPage(node, index) || writer_.GetBacklogBytes() >= options_.max_backlog_bytes) return std::nullopt;
+  if (!NeedsPage(node, index)) return std::nullopt;
   group.page_node = node;
   group.page_expiry_time =
       clock_.now + (IsUrgent(node, index) ? options_.urgent_page_timeout : options_.copy_page_timeout);
@@ -337,7 +337,11 @@ TimePoint SliceFollower::Poll() {
     ++counters_.poll_count;
     network_.Send(MakeNodePeer(node), nodes_[node].watch.MakeRequest(rotation_.GetNewestRound()));
   }
-  const TimePoint page_time = fetcher_.Poll(writer_.GetBacklogBytes() < options_.max_copy_backlog_bytes);
+  // The groups stay queued meanwhile, so their pages follow the end of a write and need no further round.
+  const size_t backlog_bytes = writer_.GetBacklogBytes();
+  const TimePoint page_time = backlog_bytes >= options_.max_backlog_bytes
+                                  ? kNever
+                                  : fetcher_.Poll(backlog_bytes < options_.max_copy_backlog_bytes);
   const TimePoint time = std::min(page_time, rotation_.GetNextTime());
   if (rounds_.empty()) return std::min(time, round_time_ + idle_interval_);
   if (repeat_time_ == kNever && rotation_.IsRoundSent(rounds_.front().round)) {
