@@ -227,9 +227,8 @@ void UploadOperation::DropHolders() {
     const bool is_replaced = context_.map.GetMember(holder.member.node).generation > holder.member.generation &&
                              !Contains(row.voters, holder.member) &&
                              !KASKADE_PLANTED_BUG("client_waits_for_replaced_store");
-    if (holder.staged_size < window_offset_ || (is_replaced && !holder.complete)) {
-      drop = true;  // It has lost bytes that only other holders have.
-    } else if (chunked_size_ == 0 && ShouldSkipSlowVoter(holder.member)) {
+    const bool has_lost_bytes = holder.staged_size < window_offset_ || (is_replaced && !holder.complete);
+    if (has_lost_bytes || (chunked_size_ == 0 && ShouldSkipSlowVoter(holder.member))) {
       drop = true;
     } else if (ahead_count > 0 && !is_reachable(holder)) {
       drop = !holder.complete;
