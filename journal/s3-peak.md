@@ -69,7 +69,7 @@ So a cached block is written once, and `MADV_DONTNEED` detaches its pages before
 Uncached chunks are still copied: they would need new pages and a TLB shootdown each.
 
 The busy machine misled me about small bodies. On the quiet one, GETs of 256 KiB fell from 41,900 to 43,400 a second with the copy to 35,000 to 40,900 without it, in separate series that agreed without the cache. The generator's time rose from
-130 µs to 230, probably because it now reads cold pages. Ranges of 1 MiB were unchanged, and GETs of 8 MiB rose from 1,240 to 1,390, or 1,765 with Reno. So only bodies over 1 MiB should be sent that way. [A patch](patches/copy-small-cached-bodies.patch) does that; it is not applied yet, and was tested but not timed.
+130 µs to 230, probably because it now reads cold pages. Ranges of 1 MiB were unchanged, and GETs of 8 MiB rose from 1,240 to 1,390, or 1,765 with Reno. So only bodies over 1 MiB should be sent that way. That raised GETs of 256 KiB by 12%, and the servers' CPU time for each by 17% ([runs](final-measurements.md#small-objects-through-s3)). With clients on other machines the copy may be a plain loss; that was not measured.
 
 With BBR and no `fq`, TCP paces by timers, whose interrupts were 21% of the gateway's time; that hides most of this gain at 8 MiB. With Reno, uncached GETs of 8 MiB also rose from 781 and 863 a second to 1,023 and 1,039.
 Cubic, Debian's default, was not permitted in the test's namespace. The product leaves the algorithm to the administrator.

@@ -89,7 +89,7 @@ def test_cached_bytes_outlive_their_eviction_and_readers_that_leave(s3_cluster, 
         client, target = gateway.create_client(), f"/{bucket}/clip"
         get = format_header("GET", target, gateway.sign_request("GET", target, {})[0])
         streams = []
-        for version, size in enumerate([100_000, 300_001, 3 * MIB] * 3):
+        for version, size in enumerate([300_001, MIB + 100_001, 3 * MIB] * 3):
             data = generate_bytes(size, version)
             client.put_object(Bucket=bucket, Key="clip", Body=data)
             for _ in range(4):

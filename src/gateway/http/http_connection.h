@@ -109,6 +109,8 @@ class HttpConnection final : public ByteSource {
  private:
   static constexpr size_t kSmallBufferSize = size_t{8} * 1024;
   static constexpr size_t kHeaderBufferSize = 2 * kMaxHeaderSize;
+  // Without the copy, a local receiver of such a body loses more time than the gateway gains (journal/s3-peak.md).
+  static constexpr uint64_t kMaxCopiedBodySize = uint64_t{1} << 20;
   static constexpr Duration kLingerTimeout = 5s;
   static constexpr int64_t kMaxSendTimeoutFactor = 6;
 
@@ -208,11 +210,12 @@ class HttpConnection final : public ByteSource {
     std::string_view data = response.body;
     if (parser_->GetRequest().method == "HEAD") data = {};
     if (response.stream) data = co_await response.stream->Read();
-    bool sent = co_await Send(header, data, response.stream.get());
+    const ByteSource* const source = response.stream_size > kMaxCopiedBodySize ? response.stream.get() : nullptr;
+    bool sent = co_await Send(header, data, source);
     while (sent && response.stream) {
       data = co_await response.stream->Read();
       if (data.empty()) break;
-      sent = co_await Send("", data, response.stream.get());
+      sent = co_await Send("", data, source);
     }
     co_return sent;
   }
