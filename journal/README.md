@@ -193,3 +193,4 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Separate machines: what broke](scale.md)
 - [Where the time goes at full size](where-time-goes.md)
 - [What the fixes of the `bug-` files cost in speed](cost-of-correctness-fixes.md)
+- [Final measurements: beside release 0.2.0 and other systems](final-measurements.md)
