@@ -81,6 +81,7 @@ With 1,219 cases, about every second gate failed again. Guesses had removed none
 | `test_transfer_goes_on_while_its_bytes_move[put]` | 6 of 140 runs, 20 at a time on 4 cores | [Two timeouts of the client](bugs/put-times-out-behind-deep-queue.md) | 0 of 240 |
 | `test_slow_downloads_outlive_the_reuse_of_space[1-False-False]` | 0 of 12 runs, but 5 of 6 with a stalled remover | [The store dropped blobs that were being read](bugs/slow-removal-ends-downloads.md) | 0 of 6 with that stall |
 | `test_second_site.py` saw no rescan | After one `changes` had shown a rescan, 1 of 48 further ones did not | Any member serves pages, and each learns of a purge at its own time. One more append had only made that rarer. | The mirror gets the output that showed it |
+| `test_puts_to_a_held_group_do_not_block_other_puts[False]`, seed 241958 | 1 of 12 runs | The absent node, which follows from the bucket's random ID, was a voter of all 9 copies of the bucket's record. The power cut then held them all, as documented. | The setup chooses another node; 0 of 36 |
 
 One cause is still a guess. In `test_full_voter.py` a node once never reported its filled ext4 as full, presumably since blocks became free again. The setup now keeps filling, and passed 48 of 48 runs.
 

@@ -32,13 +32,21 @@ def send_put(endpoint, connection, key, chunk, chunk_count):
             time.sleep(1)
 
 
+def find_voters_of_every_bucket_record(cluster):
+    """A new gateway needs one copy of the bucket's record, and the absence of such a node would hold them all."""
+    keys = [f".s3/b/{BUCKET}", *cluster.run("ls", f".s3/c/{BUCKET}/").stdout.decode().split()]
+    return set.intersection(*(set(cluster.run_json("locate", key)["voters"]) for key in keys))
+
+
 @requires_rounds
 @pytest.mark.parametrize("has_long_upload", [False, True])
 def test_puts_to_a_held_group_do_not_block_other_puts(start_cluster, has_long_upload):
     cluster = start_cluster(nodes=NODE_COUNT, racks=3, groups=48, s3=True)
     voters_by_key = find_voters_by_key(cluster, Endpoint.from_cluster(cluster))
+    needed_nodes = find_voters_of_every_bucket_record(cluster)
     stuck_key, serving_key = next((first, second) for first in voters_by_key for second in voters_by_key
-                                  if len(voters_by_key[first] & voters_by_key[second]) == 2)
+                                  if len(voters_by_key[first] & voters_by_key[second]) == 2
+                                  and not (voters_by_key[first] - voters_by_key[second]) & needed_nodes)
     (absent_node,) = voters_by_key[stuck_key] - voters_by_key[serving_key]
     apply_monitor_faults(cluster, "power-loss")
     cluster.apply_fault("power-loss", "all")
