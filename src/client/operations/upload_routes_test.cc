@@ -114,6 +114,22 @@ TEST_F(ForwardingTest, TwoVotersWithSlowDisksGetAllChunks) {
   EXPECT_THAT(StageUntilWrite().blob_holders, ElementsAre(0, 1, 2));
 }
 
+TEST_F(ForwardingTest, PutStartsAgainIfTheStoreOfItsOnlyHolderIsReplaced) {
+  map_.nodes[1].up = map_.nodes[2].up = false;
+  StartClient();
+  StartPut();
+  StageFor(3ms);
+  ASSERT_GT(staged_[0].size(), GetWindowSize());
+  silent_nodes_ = {0};
+  map_.nodes[0].generation = 2;
+  map_.nodes[1].up = map_.nodes[2].up = true;
+  map_.groups = {MakeRow(++map_.epoch, 1)};
+  map_.groups[0].voters = {MakeMember(1), MakeMember(2)};
+  Deliver(5, MakeMapUpdate(map_.MakeSnapshot()));
+  EXPECT_THAT(StageUntilWrite().blob_holders, UnorderedElementsAre(1, 2));
+  EXPECT_EQ(staged_[1], payload_);
+}
+
 class SilentHopTest : public ForwardingTest, public testing::WithParamInterface<NodeId> {};
 INSTANTIATE_TEST_SUITE_P(, SilentHopTest, testing::Values(0, 1, 2));
 
