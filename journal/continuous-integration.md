@@ -107,6 +107,7 @@ These changes had made a failing test pass. Someone who had not written them com
 | `PastMemberTest` destroys the past member at its release | Stricter |
 | `QuarantineTest.WaitsWithoutSpace` denies the urgent credit | As strict for the new rule, and its second half now runs on an exhausted store |
 | `LargeClusterTest.FailedRelayIsReplaced` requests whole maps | As strict: only those are relayed now, and the assertions are the same |
+| Unit tests replace the pinned scenarios of `release_past_members_early` and `client_waits_for_replaced_store` | As strict for the product: each test must pass, and fail with its bug planted. Nothing shows any more that the simulator's own checks would find these two. |
 
 The verdicts without a run rest on reading alone.
 
