@@ -29,6 +29,18 @@ the key is read. The simulator had to see such a bug at once, in the product's o
 A seed averages 5,800 events, 2.6 simulated seconds and 5.4 ms of CPU. No profiling was needed to reach that. With a commit
 notice delay of up to 3 s a seed averaged 3.3 simulated seconds; it is now drawn below 500 ms.
 
+## Campaigns
+
+| Program | First seed | Seeds | Commit | Failed |
+|---|---|---|---|---|
+| `kaskade_s3_simulator` | 70000000 | 200,000 | 59ed5317 | 0 |
+| `kaskade_simulator` | 70000000 | 110,000 | 129e44ff | 0 |
+| | 70110000 | 70,000 | ad2f6562 | 0 |
+| | 70180000 | 20,000 | 24fd2586 | 0 |
+
+The seeds with splits had 11 failures, of which one is open; [split-campaigns.md](split-campaigns.md#simulator-campaigns) lists them. At about one failure in 100,000 seeds, a campaign of 200,000
+that passes is weak evidence. [map-witnesses.md](map-witnesses.md#the-models-mutants-in-the-code) says which of the history models' mutants the simulator catches.
+
 ## Not done
 
 - Undetected rollbacks with the default settings. Whether one may lose a write depends on the timing of the partner record

@@ -49,6 +49,28 @@ Seed 4, which had failed in `test_split_campaign_round_passes`, then ran six tim
 So the overload needs no split, and grows with the number of groups. With about one core for the whole cluster, repeated S3 listings keep it overloaded long after an outage.
 [listing-backlog.md](listing-backlog.md) has the causes.
 
+## Simulator campaigns
+
+Every seed from 1,000,000,000 on splits groups. No campaign of 500,000 has passed whole yet. None showed a lost write or a stale read.
+
+| First seed | Seeds | Commit | Failed |
+|---|---|---|---|
+| 1001000000 | 500,000 | 59ed5317 | 8 |
+| 1002000000 | 60,000 | f5693745 | 0 |
+| 1002060000 | 80,000 | 829c0420 | 1 |
+| 1002140000 | 80,000 | 129e44ff | 0 |
+| 1002220000 | 50,000 | ad2f6562 | 2 |
+| 1002270000 | 230,000 | 24fd2586 | 0 |
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 1001144536, 1001250715, 1001375377, and three more | A write or a listing times out, or a target never votes | [A log-only voter refused the only whole copy](bugs/backfill-refuses-noop-position.md). Fixed. |
+| 1001040854 | A change stream reports a false loss | [Lost term ends looked complete](bugs/lost-term-ends-look-complete.md). Fixed. |
+| 1001218472 | A check of the feed | Fixed together with that seed |
+| 1002060067 | An upload times out | [Failed copies postponed its chunks](bugs/failed-copies-postpone-chunks.md). Fixed. |
+| 1002239415 | An index server is not current | [It dropped its queued pages](bugs/index-drops-queued-pages.md). Fixed. |
+| 1002245452 | A group serves nothing | **Open.** The site was restored, except for a voter with an unfinished catch-up. That voter has the newest log, and records past it. The primary copies those, takes itself for diverged, and starts again. It is the [known issue](../docs/known-issues.md#history-after-restores-and-boots) of `test_group_serves_the_log_of_the_intact_voter`. |
+
 ## Wrong guesses
 
 - A segment from before a split seemed never to be collected. It was a third live, so garbage collection chose it late, and the test stopped the node before the checkpoint.
