@@ -15,12 +15,48 @@ No script showed a lost write or a wrong answer. One found [a new outage](bugs/h
 | Scenario | Result | Why |
 |---|---|---|
 | A gateway pauses for 20 s during the download of a replaced object | The download is cut short | A [known issue](../docs/known-issues.md) |
-| 6 nodes on 2 cores get 5 times their capacity for 5 s, and one is killed | About 200,000 of a million requests time out, unapplied, in 2 of 2 runs | The backlog needs at least 33 s at the spare capacity of 60%, and the timeout is 30 s. One run of 34df209 failed none, but its requests waited for up to 40 s, partly in the generator. It completed 83% of its capacity during the overload, against 79% and 57%; the noise of those runs hides whether that is a regression. Twice the capacity for 10 s holds. |
+| 6 nodes on 2 cores get 5 times their capacity for 5 s, and one is killed | About 200,000 of a million requests fail, unapplied, in 2 of 2 runs | The client sheds load, which 34df209 does not: see [below](#the-mixed-overload). Twice the capacity for 10 s holds. |
 | 40,000 concurrent requests for one key, and a rack fails | 2 and 4 false down marks, in 2 of 5 runs; no request fails | 34df209 had one in 1 of 3 runs. Probably the machine's load; not repeated on an idle one. |
 | 128 readers of a viral object delay other reads of one gateway thread by at most 250 ms | 260 ms in 1 of 5 runs, and 75 to 137 ms in the others | The script reads its other objects repeatedly, so they are presumably cached too, and share the viral object's [flow](s3-fair-queue.md). 2 MiB at a 129th of the thread's rate in that run, 1.1 GB/s, takes 250 ms. |
 | 1,000 stalled uploads delay a small get by at most 1 s at p99 | 1.4 s in 1 of 2 runs | The miss was at a load average of 297 |
 | Listings over 3 million tombstones delay no get by over 100 ms | 218 ms, and 18 ms in a second run | The miss was at a load average of 286, where gets beside a single listing took up to 74 ms |
 | Stand-ins vote as soon with 500,000 objects in a group as with 50,000 | The setup timed out in 2 of 4 runs; the other two held | Its 2 million puts have 150 s |
+
+## The mixed overload
+
+**Verdict.** This release fails requests here and 34df209 does not, because of [load shedding](load-shedding.md), which works as documented. It also recovers more slowly from the killed node, for a cause that I did not find. I changed no code.
+
+**Wrong guess:** "the backlog outlasts a timeout of 30 s". The timeout of `bench` is 60 s. Its `failures_by_cause` names every `UNAVAILABLE` "cluster unavailable until the deadline", and the script does not print `errors`.
+In every run below, each sampled error was `overload: the client's thread lacks the CPU time`. In the two timelines that I read, the failures begin 3.0 and 3.8 s into the overload, and shedding needs 3 s.
+The two earlier runs kept no `errors`, so for them this is an inference.
+
+The runs alternated, at a load average of 70 to 170, on about the code of 0657b526. The nodes had 2 cores, and the generator's 3 clients had 4 or 2 others, all shared with other work. The script scales its load by each build's own closed loop,
+which gave 39,600 a second against 32,700 and 33,600 for 34df209. So all other runs took 36,000 as the capacity, and offered 180,000 during the overload. No run had a violation or a false down mark.
+
+| Failed requests | 34df209 | This release | The same without shedding |
+|---|---|---|---|
+| The script's own rates | 0, 0 | 3,240 | |
+| Equal rates, 4 cores for the generator | 0, 0, 0 | 0, 11,472, 41,731 | 0 in 5 runs |
+| Equal rates, 2 cores | 0, 0 | 58,119, 21,022 | 0, 0 |
+| Longest wait | 21 to 45 s | | 25 to 38 s |
+
+In a traced run, one client's thread was 95 to 100% busy by the wall clock during the overload, with 53 to 70% of a core. So a threshold above 80% would have refused too. The nodes were saturated as well, and the backlog would have
+drained in time, so the refusals gained little. A shedder that refuses only what cannot start before its timeout would avoid them, but would first build the queue whose cost it exists to save. Not built.
+
+The other figures, at equal rates and with 4 cores. The middle column has the runs with and without shedding. In the last, a write asks for a takeover at its second hedge, as before 6d1bc699; its 3 runs with shedding failed 0, 33,947 and 39,816 requests.
+
+| | 34df209, 3 runs | This release, 8 runs | Second hedge, 5 runs |
+|---|---|---|---|
+| Completed during the overload, in thousands a second | 28 to 41 | 26 to 50 | 28 to 53 |
+| Node CPU time for each operation, µs | 53 to 56 | 53 to 61 | 51 to 60 |
+| False takeovers | 69 to 168, mean 104 | 106 to 289, mean 196 | 66 to 192, mean 118 |
+| Recovery traffic after the restart, GB | 0.8 to 1.0 | 1.2 to 2.1 | 1.3 to 2.2 |
+| Time to clean after the restart, s | 12 to 25 | 17 to 37 | 17 to 27 |
+
+- Throughput and CPU time differ by less than the noise.
+- The earlier request for a takeover probably causes the additional false ones, though the ranges overlap. It stays, since 6d1bc699 made it for shorter stalls.
+- **Open:** the recovery traffic is larger in every run, and the hedge does not explain it. The untested suspect is that uploads now [overrun their busiest voter](transfer-scheduler.md) or skip a lagging one, which then pulls the blob.
+- **Open, in both releases:** part of the backlog often waits for 30 s, half the timeout, while the nodes have spare CPU time. That is when its [pacing](admission.md#how-fast-a-backlog-drains) ends, so a client presumably underestimates the capacity.
 
 ## Setups that no longer work
 
