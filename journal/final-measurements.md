@@ -13,6 +13,47 @@ scripts/measure.py workloads/stall-node.json  # Also stall-rack and stall-no-mon
 
 1,000 nodes in 25 racks, 20,000 groups, 40,000 operations a second, 1 ms messages and 8 ms syncs. A write takes 12 to 20 ms, so the floor of a write stall is its control of 22 ms, plus one failure timeout for a silent node ([takeover.md](takeover.md)).
 
+### The final code
+
+Commit 4ba8b7d9. **The first run of 0.2.0 is void**: 131 to 338 CPU-seconds were withheld from its workloads, and the generator lagged by 14 to 44 ms. The next section has three quiet ones.
+At most 1 was withheld from any other run, and no lag exceeded 0.7 ms. Cells are the p99 over the affected groups, in ms. The baseline d3caba1 ran once, with `heal` as its control, since it lacks `none`.
+
+| Fault | Write, final | Write, 0.2.0 | Read, final | Read, 0.2.0 | d3caba1: write; read |
+|---|---|---|---|---|---|
+| None, a node | 28, 25, 24 | (100), 23, 22 | 14, 9, 8 | (159), 7, 9 | 35; 30 |
+| Node killed | 31, 32, 33 | (209), 31, 29 | 11, 12, 12 | (187), 18, 20 | 46; 19 |
+| Node paused | 39, 38, 37 | (148), 37, 38 | 12, 12, 11 | (132), 10, 15 | 145; 34 |
+| Node isolated | 36, 41, 39 | (119), 37, 39 | 16, 19, 11 | (95), 11, 11 | 147; 26 |
+| Node loses power | 41, 40, 39 | (167), 38, 39 | 15, 11, 16 | (168), 11, 11 | 147; 26 |
+| It returns; the worst of 4 | 30, 28, 26 | (198), 45, 24 | 17, 17, 15 | (221), 30, 18 | 46; 32 |
+| None, a rack | 23, 24, 24 | (137), 23, 23 | 9, 8, 10 | (102), 6, 6 | (26; 12) |
+| Rack killed | 84, 84, 79 | (289), 67, 74 | 50, 44, 36 | (245), 41, 34 | (467; 473) |
+| It restarts | 40, 39, 39 | (156), 43, 39 | 19, 17, 16 | (111), 22, 21 | (1,434; 1,737) |
+| Rack paused | 41, 40, 39 | (104), 37, 38 | 14, 13, 14 | (71), 12, 13 | (330; 146) |
+| It resumes | 42, 46, 39 | (139), 49, 36 | 21, 28, 17 | (111), 42, 23 | (95; 223) |
+| Rack isolated | 39, 40, 38 | (236), 36, 44 | 16, 14, 14 | (144), 15, 18 | (326; 334) |
+| It is healed | 42, 34, 35 | (108), 36, 33 | 15, 14, 14 | (74), 13, 14 | (249; 473) |
+| Rack loses power | 48, 63, 42 | (125), 40, 38 | 19, 27, 20 | (109), 24, 14 | (242; 228) |
+| It restarts | 46, 136, 44 | (64), 47, 54 | 19, 136, 19 | (34), 19, 20 | (1,446; 1,663) |
+| No monitors: none, a node | 26, 23, 30 | (122), 38, 22 | 10, 9, 20 | (136), 30, 7 | |
+| No monitors: node paused | 36, 42, 42 | (86), 38, 37 | 13, 22, 18 | (72), 11, 15 | |
+| No monitors: none, a rack | 24, 23, 23 | (276), 26, 23 | 9, 6, 7 | (257), 9, 8 | |
+| No monitors: rack loses power | 51, 65, 45 | (36), 38, 38 | 20, 28, 16 | (13), 13, 15 | |
+
+Figures in parentheses are void. The baseline's rack run is void by a lag of 954 ms, although only 1 CPU-second was withheld.
+
+| Figure | Final | 0.2.0, the two valid runs | d3caba1 |
+|---|---|---|---|
+| Time to clean after a node's return, s | 0.54 to 0.70 | 0.56 to 0.80 | 0.54 to 0.96 |
+| After a rack's | 1.2 to 1.8 | 1.1 to 1.6 | (0.9 to 1.9) |
+| Node CPU for an operation, with probes, µs: `stall-node` | 229, 232, 229 | 221, 205 | 291 |
+| `stall-rack` | 279, 279, 277 | 258, 266 | (329) |
+| False takeovers: `stall-node` | 1, 1, 0 | 0, 0 | |
+| `stall-rack` | 55, 59, 38 | 46, 47 | |
+
+A node's faults, and a rack's pause, isolation and returns, are within a few ms of 0.2.0, apart from one restart with 136 ms. **A killed rack stalls writes about 12 ms longer, and a rack without power 5 to 25 ms longer**, with monitors or without.
+That was not explained. The probes keep the machine over 80% busy, and the nodes use 7% more CPU time than in 0.2.0. The killed rack misses its target of 50 ms in both versions.
+
 ### Before the fix of the relays
 
 Commit ed87a5d3. At most 2 CPU-seconds were withheld from a run, and no lag exceeded 2 ms. Cells are the p99 over the affected groups, in ms.
