@@ -174,6 +174,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 
 ## Testing and measurement
 
+- [Earlier figures](earlier-figures.md)
 - [A gate of 15 minutes](continuous-integration.md)
 - [The simulator's design](simulator.md)
 - [350,000 new seeds on commit fda548c](simulator-seeds-of-fda548c.md)

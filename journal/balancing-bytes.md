@@ -34,7 +34,7 @@ The emptiest node takes from the fullest. Three details keep the moves near the 
 
 Primaries are balanced by range width, and only once no host is at its limit. A move takes the preferred primary with it, so earlier swaps would be undone, each with a handoff.
 
-[performance.md](../docs/performance.md#growth) has the figures. In the simulation, sizes that oscillate by 3% moved 0.2% of the replicas in the last 100 of 200 rounds.
+[performance.md](earlier-figures.md#growth) has the figures. In the simulation, sizes that oscillate by 3% moved 0.2% of the replicas in the last 100 of 200 rounds.
 
 ### A step's time
 

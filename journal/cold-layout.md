@@ -51,7 +51,7 @@ The scrub now reads packs and segments in their order on the disk, and looks a r
 
 ## Results
 
-[performance.md](../docs/performance.md#cold-stores) has the new figures. These compare them, in three alternating runs on an otherwise idle machine:
+[performance.md](earlier-figures.md#cold-stores) has the new figures. These compare them, in three alternating runs on an otherwise idle machine:
 
 | Cluster | Before | After |
 |---|---|---|

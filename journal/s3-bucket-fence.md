@@ -38,7 +38,7 @@ The price: a delete of an absent key, or a failed condition, is now a log entry 
 
 ## Results
 
-[docs/performance.md](../docs/performance.md#single-writes) has the latencies. The floor is the native write, 13.7 ms, and a put is now 0.6 ms above it; 0.2.0 was 5.5 ms above it in the same runs. The fence alone removes those two reads. The tag
+[docs/performance.md](earlier-figures.md#single-writes) has the latencies. The floor is the native write, 13.7 ms, and a put is now 0.6 ms above it; 0.2.0 was 5.5 ms above it in the same runs. The fence alone removes those two reads. The tag
 removes the two more of a conditional put, 7.5 ms. DeleteObjects went from 32 turns of a read and a write to one turn: 46 ms beside a floor of 16. DeleteBucket takes about 35 ms longer with 256 groups, and needs 80 turns of 1,024 writes with 80,000; I did not measure that.
 
 With 240 nodes, 4,000 groups and 16,000 puts into one bucket, the busiest node received 1.36 times the median node's TCP segments, and 17.4 times with 0.2.0; one run each. Counting only the connections that a node has accepted gives 2.0.

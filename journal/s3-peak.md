@@ -1,7 +1,7 @@
 # S3 against the peers at every size
 
 This follows [s3-throughput.md](s3-throughput.md). The targets were 8 times the best of Garage, MinIO and SeaweedFS at 4 KiB, 4 times for a GET of 256 KiB, twice for the other sizes, and 500 MB/s for one PUT
-of 64 MiB in every run; or 85% of the disk's or MD5's limit. [docs/performance.md](../docs/performance.md#s3-gateway) has the result, and [a patch](patches/s3-comparison.patch) the harness, which is no part of the product.
+of 64 MiB in every run; or 85% of the disk's or MD5's limit. [docs/performance.md](earlier-figures.md#s3-gateway) has the result, and [a patch](patches/s3-comparison.patch) the harness, which is no part of the product.
 
 "Quiet" figures are from a virtual machine with AMD EPYC cores without AVX-512, on 18 cores. "Busy" ones are from one with AVX-512 and a load average of 60 to 350, where only CPU times compare. Both have ext4 without a
 journal on one virtio disk, and a kernel that zeroes each page that it allocates and uses BBR.

@@ -50,7 +50,7 @@ The cost is with few roots: 48 that grow to 80,000 groups give 48 states of 1,70
 
 ## The stall
 
-The floor is one peering and one write after the client has the map. [performance.md](../docs/performance.md#splits) has the figures: up to 10 groups of one node split within the control's own stall, 23 to 37 ms.
+The floor is one peering and one write after the client has the map. [performance.md](earlier-figures.md#splits) has the figures: up to 10 groups of one node split within the control's own stall, 23 to 37 ms.
 
 My first workload split all 32 to 52 groups of a node in one epoch, and **missed the target**: 56 to 69 ms, with 22 to 50 takeovers each time. Nearly all of the slowest groups had that node as their primary; the others stalled for 32 to 44 ms.
 So it probably pauses for longer than the 3 ms after which a third voter offers a ballot. I did not profile that. A fork copies the results and splits the changes since the last checkpoint, on the event loop.

@@ -1,6 +1,6 @@
 """Measures client latency and moved bytes while racks and nodes are added, drained, replaced and removed.
 
-Usage: python3 tests/measure_operations.py    KASKADE_BINARY names the program (docs/performance.md).
+Usage: python3 tests/measure_operations.py    KASKADE_BINARY names the program (journal/earlier-figures.md).
 """
 
 import contextlib

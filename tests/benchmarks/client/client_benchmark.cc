@@ -1,4 +1,4 @@
-// Measures the client against a running cluster (docs/performance.md).
+// Measures the client against a running cluster (journal/earlier-figures.md).
 //
 //   client_benchmark CONFIG load [CLIENTS CONCURRENCY READ_PERCENT SECONDS pair|primary SIZE]
 //   client_benchmark CONFIG sizes [SIZE...]
