@@ -85,6 +85,11 @@ With 1,219 cases, about every second gate failed again. Guesses had removed none
 
 One cause is still a guess. In `test_full_voter.py` a node once never reported its filled ext4 as full, presumably since blocks became free again. The setup now keeps filling, and passed 48 of 48 runs.
 
+`ForkTest.SalvageRepeatsAForkWhoseBatchIsLost` failed a gate, and then about 7% of 2,400 repetitions. The store saves the number of root groups in the background, and the test closed it within milliseconds. Without that number a salvage cannot repeat a lost fork, and
+kept both the parent and a child. The setup now waits for the save. A node would need a split, a crash and a damaged journal before that first save succeeds; that gap is not closed.
+
+Twice a planted bug's pinned scenario stopped catching it after an unrelated change, and the search through 100,000 further seeds cost that gate 5 minutes before it failed. Both now have unit tests, which no schedule can unpin.
+
 ### A review of changed tests
 
 These changes had made a failing test pass. Someone who had not written them compared each with its earlier version.
