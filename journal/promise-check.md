@@ -108,6 +108,8 @@ A gateway's uncached gets are all downloads, so those are no longer shed.
 
 The reproduction failed because a gateway seldom sheds. Batch deletes of 40,000 keys a second at a gateway that was stopped 80% of the time were shed in 1 of 4 runs, and in none of 9 further attempts with other rates and pauses.
 In five of those, gets that arrived later stayed unanswered for seconds. So the backlog seems to form before the requests reach the client, whose queue is all that the shedding watches.
+`tests/s3/test_overloaded_gateway.py` is expected to fail. It sends 400 DeleteObjects of 1,000 keys to a gateway that is stopped 90% of the time, on 3 shared cores: in 4 of 4 runs none got `SlowDown`, and the slowest get took 6.2 to 10.9 s.
+Without the pauses it took 0.1 s (2 runs). Where the backlog forms has not been measured.
 
 **5. The fix of finding 1 skips a healthy voter.** A node keeps its slow mark for a while after its disk has recovered, and only a third of the nodes can have one. If another disk then hangs, it stays unmarked, and uploads
 use it in place of the healthy one. On 3 nodes, puts of 3 MB from 16 threads took 1.7 to 2.6 s at the median, against 0.2 to 0.4 s before that fix, in 2 runs each. Without pauses between the puts, some took 15 s.

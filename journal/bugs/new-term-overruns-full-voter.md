@@ -12,6 +12,8 @@ It failed in 6 of 78 repetitions at load averages of 170 to 290. A log line for 
 
 **The cost.** Beside a full voter that really is far behind, and that no other node can replace, each new term delays puts for 3 s. Refusing them would report a lack of space that ends by itself.
 Deciding at once needs the cost of the entries that the voter lacks, which the new primary may no longer have.
+`tests/promises/test_new_term_beside_full_voter.py` is expected to fail: in the new term a delete commits, a put with a timeout of 1 s does not, and the next put does.
+It did so in 15 of 16 runs. The put starts about 2 s after the pause of the old primary, so the other run probably missed the 3 s.
 
 **Tests.** `CreditTest.NewPrimaryWaitsForTheFirstReplyOfASmallVoter` has the first cause. For the second, the setups now put 16 keys at a time and wait until the voter has them, which also asserts that it ends with every record.
 64 of 64 repetitions passed. So no test of real processes floods a small voter and expects a refusal any more.
