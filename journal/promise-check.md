@@ -113,7 +113,7 @@ Without the pauses it took 0.1 s (2 runs). Where the backlog forms has not been 
 
 **5. The fix of finding 1 skips a healthy voter.** A node keeps its slow mark for a while after its disk has recovered, and only a third of the nodes can have one. If another disk then hangs, it stays unmarked, and uploads
 use it in place of the healthy one. On 3 nodes, puts of 3 MB from 16 threads took 1.7 to 2.6 s at the median, against 0.2 to 0.4 s before that fix, in 2 runs each. Without pauses between the puts, some took 15 s.
-`tests/cluster/test_large_puts_beside_outdated_slow_mark.py` reproduces it. It is [fixed](bugs/large-puts-wait-for-hung-disk.md).
+`tests/cluster/test_large_puts_beside_hung_disk.py` reproduces it. It is [fixed](bugs/large-puts-wait-for-hung-disk.md).
 
 **Not defects.**
 

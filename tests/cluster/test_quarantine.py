@@ -50,8 +50,7 @@ def create_fork(cluster):
     cluster.put_object("shared", b"later")
 
 
-@pytest.fixture
-def forked_cluster(start_cluster):
+def start_forked_cluster(start_cluster):
     cluster = start_cluster(nodes=3, groups=2)
     create_fork(cluster)
     cluster.apply_fault("restart", f"node:{HOLDER}")
@@ -59,6 +58,11 @@ def forked_cluster(start_cluster):
     cluster.run("add", f"node:{HOLDER}")
     wait_for_versions(cluster, [*VALUES, "conflict", "deleted"])
     return cluster
+
+
+@pytest.fixture
+def forked_cluster(start_cluster):
+    return start_forked_cluster(start_cluster)
 
 
 def test_restore_returns_the_forked_writes_and_keeps_later_ones(forked_cluster):

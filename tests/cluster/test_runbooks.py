@@ -1,7 +1,7 @@
 """Each step of docs/runbooks.md prints what that page shows. Each test unpacks all blocks of its runbook."""
 
 from cluster.runbooks import find_missing_lines, list_blocks, run_block
-from cluster.test_quarantine import HOLDER, VALUES, create_fork, wait_for_versions
+from cluster.test_quarantine import VALUES, start_forked_cluster
 from promises.faults import apply_faults, apply_monitor_faults, give_up_wiped_disks
 from promises.test_lost_write import get_voters, lose_write
 
@@ -80,12 +80,7 @@ def test_witnesses_form_no_quorum(start_cluster):
 
 def test_writes_are_quarantined(start_cluster):
     symptom, remedy = BLOCKS["Writes are quarantined"]
-    cluster = start_cluster(nodes=3, groups=2)
-    create_fork(cluster)
-    cluster.apply_fault("restart", f"node:{HOLDER}")
-    cluster.wait_for_node(HOLDER, up=True)
-    cluster.run("add", f"node:{HOLDER}")
-    wait_for_versions(cluster, [*VALUES, "conflict", "deleted"])
+    cluster = start_forked_cluster(start_cluster)
     run_block(cluster, symptom)
     run_block(cluster, remedy)
     assert cluster.get_object("large") == VALUES["large"]
