@@ -128,6 +128,59 @@ The rest has no single cause in a profile at 1,000 nodes: apart from the map's p
 
 The targets of 15 and 48 µs are missed, and that of 8.5 for reads is met ([their floors](cpu-per-operation.md)). Unbatched, an echo server alone costs 60 to 69 µs, against a target of 35 ([unbatched-cpu.md](unbatched-cpu.md)).
 
+## Beside Ceph
+
+Commit 4ba8b7d9 and Debian's Ceph 16.2.15, tuned as in [the earlier comparison](stalls-before-takeovers.md#beside-ceph). Each has 12 storage processes on one ext4 disk, and shares 18 cores with its generator. Ceph's is not in this repository.
+The closed loops last 3 s, with 512 requests in flight on 25,600 uniform keys of 4 KiB. The host withheld 5, 0 and 21 CPU-seconds from Ceph's whole runs, and at most 2 from each of Kaskade's loads.
+
+```sh
+taskset -c 0-17 scripts/measure.py workloads/peak-mix.json --directory DIR --clients 3 load.duration_s=3 load.concurrency=512 \
+  load.preload_objects=25600 load.popularity={} 'load.mix={"get":5,"overwrite":1}'  # Reads alone have 6 clients
+taskset -c 0-17 scripts/measure.py workloads/low-load.json --directory DIR load.duration_s=3 load.preload_objects=2000
+taskset -c 0-17 scripts/measure.py workloads/ceph-comparison.json --directory DIR load.duration_s=10 \
+  'faults=[{"at_s":1,"action":"none","target":"node:1"},{"at_s":5,"action":"pause","target":"node:5"}]'
+```
+
+| Load | Figure | Kaskade | Ceph | Ratio of the medians |
+|---|---|---|---|---|
+| 5 reads to 1 write | Thousand ops/s | 258, 265, 237 | 53, 59, 62 | 4.4; the target is 10 |
+| | CPU of the nodes or OSDs, µs | 36, 36, 38 | 230, 223, 216 | 6.2 |
+| Writes | Thousand ops/s | 94, 99, 87 | 17, 20, 20 | 4.7 |
+| | CPU, µs | 108, 103, 110 | 752, 712, 716 | 6.6 |
+| Reads | Thousand ops/s | 606, 730, 652 | 132, 121, 123 | 5.3 |
+| | CPU, µs | 10.2, 9.3, 10.0 | 65, 72, 69 | 6.9 |
+| 300 operations a second | Read p50, ms | 0.28, 0.24, 0.26 | 0.59, 0.64, 0.66 | 2.5; the target is 3 |
+| | Write p50, ms | 1.20, 1.05, 1.10 | 2.6, 2.6, 2.9 | 2.4; the target is 3 |
+| A node is paused, 3,000 a second | Write stall, ms | 12, 11, 11 (control 7, 9, 12) | 1,307, 1,341, 1,260 | |
+| | Read stall, ms | 5, 4, 5 (control 6, 4, 7) | 1,294, 1,333, 1,234 | |
+
+Kaskade's stall is the p99 over about 64 groups of each group's longest wait, and Ceph's is the longest wait. Kaskade's CPU omits its index servers, which add 3 µs in the mix and 17 µs to a write. Ceph's time back to 3 copies was not measured.
+
+## Listings
+
+Commit 4ba8b7d9. Release 0.2.0 has no index servers, and was not run; [listing-cost.md](listing-cost.md) has the cost of listings without them.
+
+```sh
+scripts/measure.py workloads/listings-rack.json
+python3 tests/measure_listings.py --interface native  # Also s3
+```
+
+| 300 nodes, 300 pages of 1,000 keys a second beside 10,000 other requests, 1 ms messages, 8 ms syncs | Three runs, ms |
+|---|---|
+| CPU-seconds withheld | 1, 20, 1 |
+| Page p50; the whole run | 24, 24, 24 |
+| Page p99; the target is 150 | 45, 103, 44 |
+| A rack loses power: write stall | 36, 77, 36 |
+| Its read stall | 16, 64, 17 |
+| It restarts: write stall | 32, 66, 31 |
+
+| One client pages through 500,000 keys on 12 nodes | Thousand keys a second; the median of three passes in each run |
+|---|---|
+| C API | 732, 825, 757 |
+| S3 | 253, 192, 268 |
+
+The second run through S3 reached its limit of 35 s, preload included, after one pass. The peers were not run again: with 100,000 keys on a busy machine, SeaweedFS had listed 37,000 a second and MinIO 11,000 to 12,000.
+
 ## S3
 
 ```sh
