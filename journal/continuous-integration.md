@@ -88,6 +88,9 @@ One cause is still a guess. In `test_full_voter.py` a node once never reported i
 `ForkTest.SalvageRepeatsAForkWhoseBatchIsLost` failed a gate, and then about 7% of 2,400 repetitions. The store saves the number of root groups in the background, and the test closed it within milliseconds. Without that number a salvage cannot repeat a lost fork, and
 kept both the parent and a child. The setup now waits for the save. A node would need a split, a crash and a damaged journal before that first save succeeds; that gap is not closed.
 
+`test_damaged_index_of_a_running_node_during_a_disk_replacement[truncation]` failed a gate for a reason. It truncated a run that a checkpoint had just written. The checkpoint reads itself back from that run, and took the damage for an
+I/O error, so the node exited instead of executing itself again. It now reports it like every other reader of the index; a unit test reproduces the exit.
+
 Twice a planted bug's pinned scenario stopped catching it after an unrelated change, and the search through 100,000 further seeds cost that gate 5 minutes before it failed. Both now have unit tests, which no schedule can unpin.
 
 ### A review of changed tests

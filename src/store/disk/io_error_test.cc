@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cstdlib>
 #include <map>
 #include <mutex>
 
@@ -503,6 +504,28 @@ TEST_F(IoErrorTest, WritesAfterFailedSyncAndRestartAreDurable) {
   file_system->DropPageCache();
   Reopen();
   for (LogIndex key = 1; key <= last_index_; ++key) ExpectIntact(key);
+}
+
+class RunTruncatingFileSystem : public FileSystem {
+ public:
+  Status Sync(const File& file) override {
+    return file.path().extension() == ".run" ? Resize(file, 0) : FileSystem::Sync(file);
+  }
+};
+
+TEST_F(IoErrorTest, RunThatIsDamagedDuringItsCheckpointAsksForASalvage) {
+  constexpr int kSalvageExitCode = 7;
+  options_.checkpoint_records = 10;
+  options_.file_system = std::make_shared<RunTruncatingFileSystem>();
+  options_.on_failure = [](StoreFailure failure, const std::string& /*message*/) {
+    if (failure == StoreFailure::kDamaged) std::_Exit(kSalvageExitCode);
+  };
+  const auto write_checkpoint = [&] {
+    Reopen();
+    PutInline(100);
+    store_.WaitUntil([] { return false; });
+  };
+  EXPECT_EXIT(write_checkpoint(), testing::ExitedWithCode(kSalvageExitCode), "");
 }
 
 }  // namespace

@@ -162,8 +162,13 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
       count_pass(*group++);
     }
   };
-  if (!context.RetryWhileDiskFull([&] { return index.Commit(job.index_file_bytes, dropped_instances, fill_update); }))
-    return;
+  const auto commit = [&] {
+    // It reads the checkpoint back from the new run, for the backup of the manifest.
+    Status status = index.Commit(job.index_file_bytes, dropped_instances, fill_update);
+    if (status.code() != StatusCode::kNoSpace) context.RequireIntactIndex(status);
+    return status;
+  };
+  if (!context.RetryWhileDiskFull(commit)) return;
 
   for (auto& [segment, file] : job.removed_segments) {
     // A file that the journal or a pending read still has open must not become another segment.
