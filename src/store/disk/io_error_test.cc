@@ -515,6 +515,7 @@ class RunTruncatingFileSystem : public FileSystem {
 
 TEST_F(IoErrorTest, RunThatIsDamagedDuringItsCheckpointAsksForASalvage) {
   constexpr int kSalvageExitCode = 7;
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
   options_.checkpoint_records = 10;
   options_.file_system = std::make_shared<RunTruncatingFileSystem>();
   options_.on_failure = [](StoreFailure failure, const std::string& /*message*/) {
