@@ -1,7 +1,7 @@
 # The reproductions of earlier releases, run again
 
 Independent model testers of the releases 0244dab and 34df209 wrote 174 scripts, each of which shows one bug on real processes. They are not in this repository, and share no code with its tests. This is their run on 59ed5317.
-Those that take under about 2 minutes ran again on the code of dedb0917.
+Those that take under about 2 minutes ran again on the code of dedb0917, and [on 78eaaac2](#the-run-on-78eaaac2).
 
 ## Method
 
@@ -16,11 +16,32 @@ No script showed a lost write or a wrong answer. One found [a new outage](bugs/h
 |---|---|---|
 | A gateway pauses for 20 s during the download of a replaced object | The download is cut short | A [known issue](../docs/known-issues.md) |
 | 6 nodes on 2 cores get 5 times their capacity for 5 s, and one is killed | About 200,000 of a million requests fail, unapplied, in 2 of 2 runs | The client sheds load, which 34df209 does not: see [below](#the-mixed-overload). Twice the capacity for 10 s holds. |
-| 40,000 concurrent requests for one key, and a rack fails | 2 and 4 false down marks, in 2 of 5 runs; no request fails | 34df209 had one in 1 of 3 runs. Probably the machine's load; not repeated on an idle one. |
+| 40,000 concurrent requests for one key, and a rack fails | 2 and 4 false down marks, in 2 of 5 runs; no request fails | 34df209 had one in 1 of 3 runs. A node's thread is busy for seconds: see [below](#the-run-on-78eaaac2). |
 | 128 readers of a viral object delay other reads of one gateway thread by at most 250 ms | 260 ms in 1 of 5 runs, and 75 to 137 ms in the others | The script reads its other objects repeatedly, so they are presumably cached too, and share the viral object's [flow](s3-fair-queue.md). 2 MiB at a 129th of the thread's rate in that run, 1.1 GB/s, takes 250 ms. |
 | 1,000 stalled uploads delay a small get by at most 1 s at p99 | 1.4 s in 1 of 2 runs | The miss was at a load average of 297 |
 | Listings over 3 million tombstones delay no get by over 100 ms | 218 ms, and 18 ms in a second run | The miss was at a load average of 286, where gets beside a single listing took up to 74 ms |
 | Stand-ins vote as soon with 500,000 objects in a group as with 50,000 | The setup timed out in 2 of 4 runs; the other two held | Its 2 million puts have 150 s |
+
+## The run on 78eaaac2
+
+168 of 169 runs of 168 scripts held, with the ported copies below, in 408 s at load averages of 107 to 219. None showed a lost write or a wrong answer. The programs lack the later fix c3f76249.
+Six scripts did not run: the mixed overload, the listings over 3 million tombstones, a nearly full store, and three that take over 10 minutes. Neither did the variant with the gateway's pause, so those rows above stand.
+
+**Does not hold: 40,000 concurrent requests for one key, while a rack is killed and restarted.** It had 2 false down marks in 365,891 requests, with no failed request and no violation. Of 8 further runs, made to find the cause,
+5 had one false mark each, and none had a failed request or a violation. The write p99 was 5.7 to 10.0 s in all 9.
+
+**Wrong guess:** the machine's load. The marked node is running, and does not answer.
+
+| Evidence | Result |
+|---|---|
+| The monitors' logs, for 5 marks | A probe was unanswered for 1.1 to 2.4 s. Four of the nodes had just restarted, and one had had no fault. In the three timelines that I read, the node was up again after 0.3 to 1.1 s. |
+| `/proc/PID/task/TID/schedstat` during 2 of those silences | One thread of the node ran for 1,647 of 1,682 ms and for 2,259 of 2,276 ms. It waited for a CPU for 36 and 16 ms. |
+| `perf` during another, 170 samples | One thread was busy throughout: about 60% in `pread`, 17% in `memset` and 15% in CRC-32C. A restarted node had the same profile at that time. |
+| The reports of 6 runs, with and without a mark | 93 to 151 takeovers from a node without a fault |
+
+**Open.** The thread reads and verifies stored data for seconds, and the node answers no probe meanwhile. The profile has no callers, so I do not know which reads these are; the hot group's catch-up or peering is the untested suspect.
+No test in this repository reproduces it, and I did not profile 34df209. The workload for `kaskade bench` has 6 nodes in 3 racks, 96 groups, syncs of 8 ms and a network delay of 1 ms. It sends equal shares of gets and overwrites
+of one object of 4 KiB at a concurrency of 40,000 for 12 s, kills `rack:0` at 5 s, and restarts it at 8 s.
 
 ## The mixed overload
 

@@ -3,7 +3,7 @@
 The simulator, `kaskade bench` and most tests were written together with the product, so they can share its mistakes. This check lists what the brief and the manual promise, records
 what clients send and receive while real processes fail, and tests that record against each promise. Its author wrote none of the product. [Earlier checks](earlier-promise-checks.md) cover the releases up to 0.2.0.
 
-**Result:** no lost write and no wrong answer in 116 runs with 4.9 million requests. It found one stall and another in its fix, two statements of the manual that were too wide, and by reading one defect of load shedding.
+**Result:** no lost write and no wrong answer in 140 runs with 5.9 million requests. It found one stall and another in its fix, two statements of the manual that were too wide, and by reading one defect of load shedding.
 
 ## Method
 
@@ -65,6 +65,12 @@ All ran on a shared 32-core machine, at load averages of 75 to 290. There were 3
 | `d6b133a1` | 3000 to 3020 | 20 | 868,591 | 1,180 | 0 |
 | `facaf4bf` | 4000 to 4012, 4100 | 13 | 646,220 | 773 | 0 |
 | `8e1aedd0` | 5000 to 5021, 6000, 6001 | 23 | 1,071,431 | 1,223 | 7, all of finding 5 |
+| `78eaaac2` | 7000 to 7021, 7100 to 7102 | 24 | 1,010,680 | 1,265 | 0 |
+
+**The repetition on `78eaaac2`** follows the fixes of all findings. It was run by a second model, which wrote neither the product nor the checker, and no run was repeated. Three of its runs check T1 beside paused, isolated, killed
+and hung nodes: none of 6,737 transfers failed, and none of the 6,352 in available groups took 5 s. The restore of the whole site gave 500 histories that are not linearizable, and the checker rejected all 76 mutations.
+Under clock steps, 10 writes had an unknown outcome before their timeout (code 5, or 500), and one sequence of overlapping puts was reordered (finding 2); the checker allows both.
+In 2 runs of finding 5's reproduction, the median put took 20 to 30 ms and the longest 2.8 and 0.6 s. The later fix c3f76249, for damage to a run that a checkpoint is writing, was not in these programs.
 
 **The limit of 1 s.** `kaskade bench` ran 240 nodes and 4,000 groups at `d6b133a1` for 12 minutes, with 8 ms syncs: kills, power losses and a pause, two racks of 40, a node that flaps every 20 s, and one that returns after 10 minutes.
 Its 3,659,301 requests had no violation and no failure. From a map change to the first write took at most 185 ms for a node, and 244 ms for a rack. But the run is void, since its generator lagged by 401 ms at p99, and it had two stalls of 3 s.
