@@ -39,9 +39,11 @@ Six scripts did not run: the mixed overload, the listings over 3 million tombsto
 | `perf` during another, 170 samples | One thread was busy throughout: about 60% in `pread`, 17% in `memset` and 15% in CRC-32C. A restarted node had the same profile at that time. |
 | The reports of 6 runs, with and without a mark | 93 to 151 takeovers from a node without a fault |
 
-**Open.** The thread reads and verifies stored data for seconds, and the node answers no probe meanwhile. The profile has no callers, so I do not know which reads these are; the hot group's catch-up or peering is the untested suspect.
-No test in this repository reproduces it, and I did not profile 34df209. The workload for `kaskade bench` has 6 nodes in 3 racks, 96 groups, syncs of 8 ms and a network delay of 1 ms. It sends equal shares of gets and overwrites
-of one object of 4 KiB at a concurrency of 40,000 for 12 s, kills `rack:0` at 5 s, and restarts it at 8 s.
+**Open.** Catch-up and peering were the suspects, and were wrong. With call stacks, 366 of the 372 samples in index scans come from `PayloadVerifier::LoadPage`: each retry of a put that may be committed has its payload verified (rule A).
+That scan starts at the put's index and has no upper bound, so for a hot key it presumably passes the deletion marker of every later version before it finds a record.
+
+Urgent jobs also all take a step in one turn of the event loop. Limiting that to 16 ([patch](patches/bound-urgent-verifications.patch)) did not help: 2 of 6 runs had a false mark, with it and without. The next attempt should end the scan at the job's last index.
+`tests/cluster/test_hot_key_failover.py` has the workload, and is expected to fail. I did not profile 34df209.
 
 ## The mixed overload
 
