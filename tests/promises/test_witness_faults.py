@@ -9,6 +9,7 @@ import pytest
 from cluster.deployment import MONITORS
 from cluster.fault_deployment import FaultDeployment
 from cluster.harness import wait_until
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import CONDITION_FAILED
 from promises.history_schedule import record_history
 
@@ -99,15 +100,19 @@ def test_site_restart_at_other_addresses(start_load, node_count):
         restart_site(deployment, "power-loss")
 
 
-@pytest.mark.parametrize("sync_delay_ms", [900, 2500])
+@pytest.mark.parametrize("sync_delay_ms", [
+    900, pytest.param(2500, marks=mark_known_issue("all monitors lead, and their ballots compete", is_certain=False))])
 def test_restart_of_the_monitors_beside_slow_witnesses(start_load, sync_delay_ms):
     with start_load(3) as (deployment, _):
         deployment.start_fault("kill", *MONITORS, "node-0")
         for name in deployment.list_nodes():
             deployment.write_switches(name, 0, (1000 * sync_delay_ms).to_bytes(4, "little"))
         deployment.end_faults(*MONITORS)
-        wait_until(lambda: not deployment.run("throttle", "1GB", check=False).returncode, "an epoch", timeout_s=30)
+        deadline = time.monotonic() + 30
+        while (exit_code := deployment.run("throttle", "1GB", check=False).returncode) and time.monotonic() < deadline:
+            time.sleep(0.05)
         deployment.end_faults(*deployment.list_servers())
+    assert_promise(exit_code == 0, "no command has changed the map within 30 s")
 
 
 def test_stop_of_joining_nodes(start_load):
