@@ -71,6 +71,14 @@ Every seed from 1,000,000,000 on splits groups. No campaign of 500,000 has passe
 | 1002239415 | An index server is not current | [It dropped its queued pages](bugs/index-drops-queued-pages.md). Fixed. |
 | 1002245452 | A group serves nothing | **Open.** The site was restored, except for a voter with an unfinished catch-up. That voter has the newest log, and records past it. The primary copies those, takes itself for diverged, and starts again. It is the [known issue](../docs/known-issues.md#history-after-restores-and-boots) of `test_group_serves_the_log_of_the_intact_voter`. |
 
+A third campaign ran 500,000 seeds from 1003000000 on one program, that of f041e8fd. Three failed. **None is explained or fixed:**
+
+| Seed | Symptom | What is known |
+|---|---|---|
+| 1003109001 | After a power cut, the replay on the disk store holds a state that the check does not accept | It failed in 3 of 3 repetitions. The disk store lacks nothing: it holds 12 tombstones that the model has dropped. The replay probably misses the purge of a group that was split since. |
+| 1003074865 | Two histories of the map are certified | It follows a restore of the whole site, where the [fault model](../docs/testing.md#fault-model) allows a fork. The check does not excuse this one. |
+| 1003092313 | The final write is refused for lack of space | Nothing |
+
 ## Wrong guesses
 
 - A segment from before a split seemed never to be collected. It was a third live, so garbage collection chose it late, and the test stopped the node before the checkpoint.
