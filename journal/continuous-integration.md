@@ -153,9 +153,15 @@ The long cases then ran on commit 8fb3eca beside a build, without the installati
 (`test_former_primary_frees_the_blob_of_a_discarded_put[29000000]`, `test_writes_that_arrive_around_the_expiry_of_their_blobs`), and one failed in the setup above. In `test_slow_downloads_outlive_the_reuse_of_space[1-False-False]`
 four downloads ended with "the old version is gone". That was [a bug in the store](bugs/slow-removal-ends-downloads.md).
 
-On the last code of release 0.3.0 the gate took 579 to 667 s with warm caches, at load averages of 100 to 150. Three runs in a row failed one case each, for the three [causes above](#later-causes), and the next two passed.
+On the last code of release 0.3.0 the gate took 579 to 667 s with warm caches, at load averages of 100 to 150. Three runs in a row failed one case each, for the three [causes above](#later-causes), the next three passed, and the two after those failed.
+So the gate has not passed five times in a row. Neither of the last two failures is fixed, and both causes are guesses:
 
-`scripts/test all` on 78eaaac2 passed the gate's stages, 335 long cases, 120,000 new seeds and ASan, and so far has never passed whole. TSan reported one race between two of RocksDB's own accesses, in `index_process_test`: `Version::Unref`
+| Case | Symptom | Likely cause |
+|---|---|---|
+| `DamageTest.FinishedScrubCoversTheRecordsOfItsStartAcrossARestart` | The scrubbed index is 0 after the restart | The test closes the store before the finished pass is saved |
+| `test_restart_starts_etcd_members_whose_data_was_deleted[wiped_members1-False]` | The wiped etcd member panics with `tocommit(30) is out of range` | The sole survivor still leads, and remembers that member's log. The test bed should wait until it has stepped down. |
+
+`scripts/test all` on 78eaaac2 passed the gate's stages, 335 long cases, 120,000 new seeds, ASan and the fuzzers in 3,442 s, and so far has never passed whole. TSan reported one race between two of RocksDB's own accesses, in `index_process_test`: `Version::Unref`
 frees what `CompactRange` has compared. The library is not instrumented, so TSan cannot see its atomic reference counts, and this is probably a false report. That is not confirmed, and it is not suppressed.
 
 ## Earlier findings
