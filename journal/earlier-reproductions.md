@@ -14,7 +14,7 @@ No script showed a lost write or a wrong answer. One found [a new outage](bugs/h
 
 | Scenario | Result | Why |
 |---|---|---|
-| A gateway pauses for 20 s during the download of a replaced object | The download is cut short | A [known issue](../docs/known-issues.md) |
+| A gateway pauses for 20 s during the download of a replaced object | The download is cut short | A [known issue](../README.md#known-issues) |
 | 6 nodes on 2 cores get 5 times their capacity for 5 s, and one is killed | About 200,000 of a million requests fail, unapplied, in 2 of 2 runs | The client sheds load, which 34df209 does not: see [below](#the-mixed-overload). Twice the capacity for 10 s holds. |
 | 40,000 concurrent requests for one key, and a rack fails | 2 and 4 false down marks, in 2 of 5 runs; no request fails | 34df209 had one in 1 of 3 runs. A node's thread is busy for seconds: see [below](#the-run-on-78eaaac2). |
 | 128 readers of a viral object delay other reads of one gateway thread by at most 250 ms | 260 ms in 1 of 5 runs, and 75 to 137 ms in the others | The script reads its other objects repeatedly, so they are presumably cached too, and share the viral object's [flow](s3-fair-queue.md). 2 MiB at a 129th of the thread's rate in that run, 1.1 GB/s, takes 250 ms. |

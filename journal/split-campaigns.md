@@ -69,7 +69,7 @@ Every seed from 1,000,000,000 on splits groups. No campaign of 500,000 has passe
 | 1001218472 | A check of the feed | Fixed together with that seed |
 | 1002060067 | An upload times out | [Failed copies postponed its chunks](bugs/failed-copies-postpone-chunks.md). Fixed. |
 | 1002239415 | An index server is not current | [It dropped its queued pages](bugs/index-drops-queued-pages.md). Fixed. |
-| 1002245452 | A group serves nothing | **Open.** The site was restored, except for a voter with an unfinished catch-up. That voter has the newest log, and records past it. The primary copies those, takes itself for diverged, and starts again. It is the [known issue](../docs/known-issues.md#history-after-restores-and-boots) of `test_group_serves_the_log_of_the_intact_voter`. |
+| 1002245452 | A group serves nothing | **Open.** The site was restored, except for a voter with an unfinished catch-up. That voter has the newest log, and records past it. The primary copies those, takes itself for diverged, and starts again. It is the [known issue](../README.md#known-issues) of `test_group_serves_the_log_of_the_intact_voter`. |
 
 A third campaign ran 500,000 seeds from 1003000000 on one program, that of f041e8fd. Three failed. **None is explained or fixed:**
 

@@ -16,7 +16,7 @@ class StandInPlanner(ListingPlanner):
         self.corruptible_node = self.choose_node()
         group_count = self.random.choice([1, 2])
         self.server_count = min(self.server_count, 2)
-        self.tombstone_retention = 65_536  # A scan that outlasts the retention never ends (docs/known-issues.md).
+        self.tombstone_retention = 65_536  # A scan that outlasts the retention never ends (a known issue).
         self.cluster_options |= {
             "nodes": self.node_count,
             "groups": group_count,

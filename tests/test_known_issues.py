@@ -1,4 +1,4 @@
-"""docs/known-issues.md and the tests that are expected to fail match one for one."""
+"""The README's known issues and the tests that are expected to fail match one for one."""
 
 import ast
 import re
@@ -14,5 +14,5 @@ def list_marked_tests():
 
 
 def test_the_list_names_exactly_the_tests_that_are_expected_to_fail():
-    text = (REPOSITORY / "docs/known-issues.md").read_text()
+    text = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2]
     assert sorted(re.findall(r"`(tests/\S+\.py::\w+)`", text)) == sorted(list_marked_tests())

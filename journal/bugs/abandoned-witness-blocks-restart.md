@@ -12,7 +12,7 @@ the file, and a restart quorum of three witnesses needs that file. Two things de
 | The leader ignored a reply that arrived after the other witnesses had certified the epoch, and each epoch postponed the idle update by 200 ms | Any reply with an abandoned epoch starts the transfer |
 | A transfer that was lost in a crash of the node was repeated only after 1 s | A new process or connection resets that timeout |
 
-**Still open** ([known issues](../../docs/known-issues.md)). A restart of the site before the overwrite needs another override. Overwriting every epoch that the state has skipped was rejected:
+**Still open** ([known issues](../../README.md#known-issues)). A restart of the site before the overwrite needs another override. Overwriting every epoch that the state has skipped was rejected:
 a monitor that has loaded the abandoned history could then overwrite the continued one. Recording abandoned epochs in the state changes the format and rule E6.
 
 **Tests.** Two cases of `ForkTest`, which fail without the fixes, and `test_restart_beside_abandoned_witness.py` for the open case.

@@ -1,4 +1,4 @@
-"""Marks the tests of open bugs. Each has one line in docs/known-issues.md."""
+"""Marks the tests of open bugs. Each has one line in the README's known issues."""
 
 import pytest
 
