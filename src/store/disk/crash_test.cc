@@ -33,6 +33,7 @@ class CrashFixture : public ForkFixture {
     store_id_ = store_->GetIdentity().store_id;
     RandomWorkload workload(store_, seed);
     if (has_forks_) workload.EnableForks(25);
+    if (has_collisions_) workload.EnableCollisions();
     states_ = {workload.DescribeModel()};
     for (size_t step = 1; step <= 700 || file_system_->reuse_count < 5; ++step) {
       ASSERT_LT(step, 5000) << "the journal does not reuse segments";
@@ -122,6 +123,7 @@ class CrashFixture : public ForkFixture {
 
   std::shared_ptr<CrashingFileSystem> file_system_;
   bool has_forks_ = false;
+  bool has_collisions_ = false;
   uint64_t store_id_ = 0;
   std::vector<std::string> states_;
   std::map<size_t, std::string> packed_blob_lines_;  // By step.
@@ -136,6 +138,7 @@ TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
   if (GetParam() % 2 == 1) options_.prewrite_bytes = 3 << 10;
   options_.segment_bytes = 4 << 10;
   has_forks_ = GetParam() >= 3;
+  has_collisions_ = GetParam() >= 6;
   options_.separation_records = 6;
   if (GetParam() % 3 == 2) UseFrequentSorts();
   RunWorkload(seed);
@@ -145,6 +148,7 @@ TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CrashTest, testing::Values(0, 1, 2));
 INSTANTIATE_TEST_SUITE_P(Forks, CrashTest, testing::Values(3, 5));
+INSTANTIATE_TEST_SUITE_P(Collisions, CrashTest, testing::Values(6));
 
 // Shows that CrashTest would notice a missing sync of the index.
 class OmittedSyncTest : public CrashFixture, public testing::WithParamInterface<const char*> {};

@@ -9,7 +9,8 @@ namespace {
 
 class ModelTest : public ForkFixture, public testing::WithParamInterface<uint64_t> {
  protected:
-  static bool HasForks() { return GetParam() >= 10; }
+  static bool HasForks() { return GetParam() % 20 >= 10; }
+  static bool HasCollisions() { return GetParam() >= 20; }
 
   // After the separation, each group's saved counts must be those of its records.
   void ExpectExactCounts(RandomWorkload& workload) {
@@ -42,6 +43,7 @@ TEST_P(ModelTest, MatchesReferenceModel) {
   const uint64_t store_id = store_->GetIdentity().store_id;
   RandomWorkload workload(store_, seed);
   if (HasForks()) workload.EnableForks(seed % 5 == 0 ? 15 : 60);
+  if (HasCollisions()) workload.EnableCollisions();
   for (int step = 0; step < 6000 && !HasFailure(); ++step) {
     workload.Mutate();
     if (workload.Draw(4) == 0) workload.CompareQueries();
@@ -58,6 +60,7 @@ TEST_P(ModelTest, MatchesReferenceModel) {
   }
   EXPECT_EQ(store_->GetIdentity().store_id, store_id);
   EXPECT_EQ(HasSortedSegment(), sorts);
+  EXPECT_EQ(ReadFormatVersion() == kLongSuffixFormatVersion, HasCollisions());
   if (!HasForks() || HasFailure()) return;
   EXPECT_GE(workload.fork_count(), 5);
   ExpectExactCounts(workload);
@@ -68,6 +71,7 @@ TEST_P(ModelTest, MatchesReferenceModel) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range<uint64_t>(0, 10));
 INSTANTIATE_TEST_SUITE_P(Forks, ModelTest, testing::Range<uint64_t>(10, 20));
+INSTANTIATE_TEST_SUITE_P(Collisions, ModelTest, testing::Range<uint64_t>(26, 40));
 
 }  // namespace
 }  // namespace kaskade

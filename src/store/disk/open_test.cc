@@ -5,6 +5,7 @@
 #include "kaskade/batch.h"
 #include "store/files/identity_file.h"
 #include "store/index/sealed_block.h"
+#include "support/base/colliding_keys.h"
 #include "support/store/fork_fixture.h"
 
 namespace kaskade {
@@ -176,9 +177,19 @@ void ExpectForkedSample(StoreDriver& store) {
   }
 }
 
+// From format 6 on, group 1 has these records, which share their index and their hash.
+std::vector<ObjectRecord> MakeCollidingSample() {
+  return {{{1, 20}, EntryKind::kPut, MakeCollidingKey("key", 0)},
+          {{1, 20}, EntryKind::kPut, MakeCollidingKey("key", 1)}};
+}
+
 Bytes MakePackedSample() { return Bytes::FromString(std::string(130'000, 'p')); }
 
-void ExpectSample(StoreDriver& store, bool has_side_records) {
+void ExpectSample(StoreDriver& store, uint32_t format_version) {
+  const bool has_side_records = format_version >= kCommitProofFormatVersion;
+  if (format_version >= kLongSuffixFormatVersion) {
+    EXPECT_THAT(store->ScanByIndex(1, 19, 9), testing::UnorderedElementsAreArray(MakeCollidingSample()));
+  }
   const bool has_pack = store->Lookup(2, "packed").has_value();  // From format 4 on.
   EXPECT_TRUE(!has_pack || store.Read(2, "packed")->data == MakePackedSample());
   std::vector<StoredGroup> groups = store->TakeRecoveredGroups();
@@ -210,6 +221,7 @@ TEST_F(OpenTest, ReadsSampleOfCurrentFormat) {
   options_.file_system = std::make_shared<FileSystem>();
   CreateWithCommitProofs();
   WriteSample(store_, 1);
+  for (const ObjectRecord& record : MakeCollidingSample()) store_->InstallRecord(1, record, true);
   for (const LogEntry& put : MakeForkedSample()) store_.AppendAndApply(3, put);
   options_.fault_switches->ages_store = true;  // That ends with a checkpoint.
   ASSERT_TRUE(store_.WaitUntil([&] { return !options_.fault_switches->ages_store; }));
@@ -228,7 +240,8 @@ TEST_F(OpenTest, ReadsSampleOfCurrentFormat) {
     fs::copy(options_.directory, output_directory, fs::copy_options::recursive);
   }
   Reopen();
-  ExpectSample(store_, /*has_side_records=*/true);
+  EXPECT_EQ(ReadFormatVersion(), kStoreFormatVersion);
+  ExpectSample(store_, kStoreFormatVersion);
 }
 
 // A release that reads only format 2 would take a compressed block for damage, and can open the directory until then.
@@ -247,15 +260,14 @@ TEST_F(OpenTest, FormatVersionRisesOnlyWhenStoreIsNearlyFull) {
   }
 }
 
-class StoredFormatTest : public OpenTest, public testing::WithParamInterface<const char*> {
+class StoredFormatTest : public OpenTest, public testing::WithParamInterface<uint32_t> {
  protected:
-  static bool HasSideRecords() { return std::string_view(GetParam()) >= "format-5"; }
-
   // Returns the sample's store ID.
   uint64_t CopySample() {
     store_.Close();
     fs::remove_all(options_.directory);
-    fs::copy(fs::path(KASKADE_TEST_DATA_DIRECTORY) / GetParam(), options_.directory, fs::copy_options::recursive);
+    fs::copy(fs::path(KASKADE_TEST_DATA_DIRECTORY) / fmt::format("format-{}", GetParam()), options_.directory,
+             fs::copy_options::recursive);
     return ReadIdentity(**File::Open(GetLayout().identity()))->store_id;
   }
 };
@@ -265,7 +277,7 @@ TEST_P(StoredFormatTest, ReadsStoredDirectory) {
   for (int start = 0; start < 2; ++start) {
     Reopen();
     EXPECT_EQ(store_->GetIdentity().store_id, store_id);
-    ExpectSample(store_, HasSideRecords());
+    ExpectSample(store_, GetParam());
   }
 }
 
@@ -302,12 +314,12 @@ TEST_P(StoredFormatTest, SurvivesInterruptedFirstStart) {
     EXPECT_TRUE(status.ok() || status.message().ends_with("interrupted")) << status.message();
     Reopen();
     EXPECT_EQ(store_->GetIdentity().store_id, store_id);
-    ExpectSample(store_, HasSideRecords());
+    ExpectSample(store_, GetParam());
     if (!file_system->was_interrupted()) break;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, StoredFormatTest, testing::Values("format-2", "format-3", "format-4", "format-5"));
+INSTANTIATE_TEST_SUITE_P(Formats, StoredFormatTest, testing::Range(kBaseFormatVersion, kStoreFormatVersion + 1));
 
 }  // namespace
 }  // namespace kaskade

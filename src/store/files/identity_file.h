@@ -17,7 +17,8 @@ inline constexpr uint32_t kCompressedIndexFormatVersion = 3;
 inline constexpr uint32_t kPackFormatVersion = 4;
 inline constexpr uint32_t kSurvivorChecksumFormatVersion = 4;
 inline constexpr uint32_t kCommitProofFormatVersion = 5;
-inline constexpr uint32_t kStoreFormatVersion = kCommitProofFormatVersion;  // The newest.
+inline constexpr uint32_t kLongSuffixFormatVersion = 6;
+inline constexpr uint32_t kStoreFormatVersion = kLongSuffixFormatVersion;  // The newest.
 
 struct IdentityRecord {
   uint32_t format_version = 0;

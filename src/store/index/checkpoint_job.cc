@@ -1,6 +1,7 @@
 #include "store/index/checkpoint_job.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -18,8 +19,8 @@ using Predecessor = CachedRecord::Predecessor;
 void WriteIndexOrder(GroupInstance instance, IndexKeySpace space, const std::vector<KeyChange>& changes,
                      IndexUpdate& writer) {
   struct Item {
-    std::pair<LogIndex, uint64_t> index_and_hash;
-    const CachedRecord* record;  // Null for a deletion.
+    std::tuple<LogIndex, uint64_t, std::string_view> suffix;  // A short one has no key.
+    const CachedRecord* record;                               // Null for a deletion.
   };
   const bool only_missing = space == IndexKeySpace::kMissing;
   std::vector<Item> items;
@@ -30,18 +31,20 @@ void WriteIndexOrder(GroupInstance instance, IndexKeySpace space, const std::vec
     const bool is_listed = change.HasRecord() && (record.missing || !only_missing);
     if (was_listed == is_listed && (!is_listed || change.equals_predecessor)) continue;
     const uint64_t hash = HashKey(record.key());
-    if (is_listed) items.push_back({{record.index, hash}, &record});
+    const auto get_key = [&](std::optional<SuffixForm> form) { return form == SuffixForm::kLong ? record.key() : ""; };
+    if (is_listed) items.push_back({{record.index, hash, get_key(change.suffix)}, &record});
     if (was_listed && !(is_listed && change.predecessor_index == record.index)) {
-      items.push_back({{change.predecessor_index, hash}, nullptr});
+      items.push_back({{change.predecessor_index, hash, get_key(change.predecessor_suffix)}, nullptr});
     }
   }
-  std::ranges::sort(items, {}, &Item::index_and_hash);
+  std::ranges::sort(items, {}, &Item::suffix);
   std::string key = MakeIndexKey(instance, space);
   const size_t prefix_size = key.size();
   for (const Item& item : items) {
     key.resize(prefix_size);
-    AppendBigEndian(item.index_and_hash.first, key);
-    AppendBigEndian(item.index_and_hash.second, key);
+    const auto& [index, hash, record_key] = item.suffix;
+    AppendShortSuffix(index, hash, key);
+    key.append(record_key);
     if (item.record != nullptr) {
       writer.Add(key, item.record->encoded());
     } else {
@@ -145,6 +148,8 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
   std::ranges::sort(job.groups, {}, &GroupChanges::GetInstance);
   for (const GroupChanges& group : job.groups) {
     key_changes.AddGroup(group);
+    if (key_changes.ChooseSuffixes(group))
+      context.RequireOk(context.identity->RaiseFormatVersion(kLongSuffixFormatVersion));
     count_pass(group);
   }
   key_changes.SeparateSources();

@@ -137,6 +137,7 @@ void Checkpointer::CaptureGroup(GroupStorage& group, CheckpointJob& job) {
   }
   group.lowest_new_tombstone = std::numeric_limits<LogIndex>::max();
   job.groups.push_back({.index = group.records.index(),
+                        .max_stored_index = group.records.max_frozen_index(),
                         .changes = group.records.FreezeChanges(),
                         .inherited_result_chunks = std::exchange(group.inherited_result_chunks, {}),
                         .new_results = std::exchange(group.new_results, {}),

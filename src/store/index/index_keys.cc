@@ -26,6 +26,11 @@ std::string MakeIndexKey(GroupInstance instance, IndexKeySpace space, uint64_t n
   return key;
 }
 
+void AppendShortSuffix(LogIndex index, uint64_t key_hash, std::string& output) {
+  AppendBigEndian(index, output);
+  AppendBigEndian(key_hash, output);
+}
+
 std::string MakeIndexLimit(GroupInstance instance, IndexKeySpace space) {
   std::string key = MakeIndexKey(instance, space);
   ++key.back();
@@ -38,6 +43,7 @@ GroupInstance ParseIndexKeyInstance(std::string_view key) {
 
 bool IsPointLookupKey(std::string_view key) {
   const auto space = static_cast<IndexKeySpace>(key[sizeof(GroupInstance)]);
+  if (space == IndexKeySpace::kByIndex) return key.size() > sizeof(GroupInstance) + 1 + (2 * sizeof(uint64_t));
   return space == IndexKeySpace::kByKey || space == IndexKeySpace::kResults;
 }
 

@@ -3,6 +3,7 @@
 // The changes of one checkpoint, by the instance whose entries they write. For the maintenance thread.
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "store/index/checkpoint_job.h"
@@ -20,6 +21,8 @@ struct KeyChange {
   LogIndex predecessor_index = 0;
   bool equals_predecessor = false;
   bool is_removal = false;  // The instance is a source that loses the key.
+  SuffixForm predecessor_suffix = SuffixForm::kShort;
+  std::optional<SuffixForm> suffix;  // Of `record`. ChooseSuffixes sets it if the key had no entry with that index.
 };
 
 // Collects the changes of `job`, and fills in its results about the records that they replace or move.
@@ -31,6 +34,8 @@ class KeyChanges {
   void AddGroup(const GroupChanges& group);
   // Moves the next records of the sources to their groups, within the job's budget. Call it after all AddGroup calls.
   void SeparateSources();
+  // Gives the new records of `group` their suffixes, and returns whether one is long.
+  bool ChooseSuffixes(const GroupChanges& group);
   // Frees the payloads of all records of `instance`. Returns an estimate of its size in the index.
   uint64_t DropInstance(const RemovedInstance& instance);
 
@@ -43,7 +48,10 @@ class KeyChanges {
   // Returns null if `instance` has no record of `key`.
   RecordPointer ReadRecord(GroupInstance instance, std::string_view key);
   void ResolvePredecessor(const GroupIndex& group, KeyChange& change);
-  void RemoveFromSource(GroupInstance source, const RecordPointer& record);
+  // Requires: `instance` has a record of `key` with `index`.
+  SuffixForm FindSuffixForm(GroupInstance instance, std::string_view key, LogIndex index);
+  // Returns the form of the record's suffix.
+  SuffixForm RemoveFromSource(GroupInstance source, const RecordPointer& record);
   void SeparateSource(RetiredInstance& source, WorkBudget& budget);
   void FreePayload(const CachedRecord& record);
   void FreeBlob(const CachedRecord& record, GroupInstance blob_instance);

@@ -314,6 +314,7 @@ void RecordTable::ScanMissing(LogIndex after_index, const Visitor& visit, ScanTr
 std::shared_ptr<const ChangeList> RecordTable::FreezeChanges() {
   frozen_changes_ = std::make_shared<const ChangeList>(std::exchange(changes_, {}));
   replaced_records_ = {};
+  max_frozen_index_ = counts_.max_index;
   return frozen_changes_;
 }
 

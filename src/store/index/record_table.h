@@ -125,6 +125,8 @@ class RecordTable {
 
   // These are upper bounds while the group has sources, whose records all count.
   const RecordCounts& counts() const { return counts_; }
+  // No record of an ended generation has a higher index.
+  LogIndex max_frozen_index() const { return max_frozen_index_; }
   const GroupIndex::Pointer& index() const { return index_; }
 
  private:
@@ -177,6 +179,7 @@ class RecordTable {
   GroupIndex::Pointer index_;
   CacheTotals& totals_;
   RecordCounts counts_;
+  LogIndex max_frozen_index_ = counts_.max_index;
 
   RecordSet records_;
   bool complete_;  // Every key with a record is in `records_`.

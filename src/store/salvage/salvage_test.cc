@@ -162,7 +162,7 @@ class SalvageTest : public StoreFixture {
   StoreIdentity identity_;
 };
 
-enum class StoreLayout : uint8_t { kPlain, kCompressedIndex, kSortedSegments, kForkedGroups };
+enum class StoreLayout : uint8_t { kPlain, kCompressedIndex, kSortedSegments, kForkedGroups, kCollidingKeys };
 
 // A store after random mutations, with several runs, survivor segments and a journal to replay.
 class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInterface<StoreLayout> {
@@ -173,10 +173,11 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
     options_.checkpoint_records = 60;
     options_.segment_bytes = 8 << 10;
     if (sorts) UseFrequentSorts();
-    const bool forks = GetParam() == StoreLayout::kForkedGroups;
+    const bool forks = HasForks();
     options_.separation_records = 1;
     Reopen();
     if (forks) workload_.EnableForks(60);
+    if (GetParam() == StoreLayout::kCollidingKeys) workload_.EnableCollisions();
     for (int step = 0; step < 600; ++step) {
       workload_.Mutate();
       AddToHistories();
@@ -193,6 +194,8 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
     SaveOriginal();
   }
 
+  static bool HasForks() { return GetParam() >= StoreLayout::kForkedGroups; }
+
   // A salvage may fork an earlier state of a group, so each state also enters the histories of all descendants.
   void AddToHistories() {
     MemoryImage image = workload_.GetModelImage();
@@ -202,7 +205,7 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
       const std::string state = DescribeStore(store, false);
       for (const GroupId group : std::exchange(groups, {})) {
         histories_[group].Add(SelectGroup(state, group));
-        if (GetParam() != StoreLayout::kForkedGroups || kWorkloadTree.GetDepth(group) == kMaxWorkloadDepth) continue;
+        if (!HasForks() || kWorkloadTree.GetDepth(group) == kMaxWorkloadDepth) continue;
         image.ForkGroup(group, kWorkloadTree);
         std::ranges::copy(kWorkloadTree.GetChildren(group), std::back_inserter(groups));
       }
@@ -239,8 +242,7 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
     ASSERT_EQ(store_->GetIdentity().store_id != identity_.store_id, damages_journal_ && has_reported_loss_);
     for (GroupId group = 0; group < kWorkloadGroupIdLimit; ++group) {
       // Nothing of it may be left, or old survivors may have had it forked. The loss mark then stands for it.
-      const bool is_lost = GetParam() == StoreLayout::kForkedGroups && damages_journal_ && has_reported_loss_ &&
-                           SelectGroup(state, group).empty();
+      const bool is_lost = HasForks() && damages_journal_ && has_reported_loss_ && SelectGroup(state, group).empty();
       ASSERT_TRUE(IsDamagedGroup(state, group) ? has_reported_loss_ : is_lost || is_right(state, group))
           << "group " << group << ":\n"
           << SelectGroup(state, group) << "instead of\n"
@@ -351,7 +353,8 @@ TEST_P(RandomStoreSalvageTest, LostPartOfJournalIsReportedOrCostsOnlyPayloads) {
 
 INSTANTIATE_TEST_SUITE_P(Layouts, RandomStoreSalvageTest,
                          testing::Values(StoreLayout::kPlain, StoreLayout::kCompressedIndex,
-                                         StoreLayout::kSortedSegments, StoreLayout::kForkedGroups));
+                                         StoreLayout::kSortedSegments, StoreLayout::kForkedGroups,
+                                         StoreLayout::kCollidingKeys));
 
 // Three groups with kKeyCount objects and a blob each, all in one run file of several parity stripes.
 class LargeIndexSalvageTest : public SalvageTest {

@@ -16,6 +16,7 @@
 #include "memory_store/memory_store.h"
 #include "store/blob/pack_format.h"
 #include "store/fork.h"
+#include "support/base/colliding_keys.h"
 #include "support/store/store_fixture.h"
 
 namespace kaskade {
@@ -138,6 +139,9 @@ class RandomWorkload {
     store_->SetGroupTree(kWorkloadTree);
   }
 
+  // From now on, several keys have each hash, and the records of one index mostly do.
+  void EnableCollisions() { has_collisions_ = true; }
+
   // Makes at most one mutation of both stores.
   void Mutate() {
     CopyPurges();
@@ -229,6 +233,8 @@ class RandomWorkload {
   const WrittenPuts& written_puts() const { return written_puts_; }
 
  private:
+  static constexpr uint32_t kVariantCount = 4;
+
   GroupId DrawGroup() { return groups_[Draw(groups_.size())]; }
 
   void MutateGroup(GroupId group) {
@@ -325,8 +331,15 @@ class RandomWorkload {
     const uint64_t number_count = fork_interval_ == 0 ? 15 : 12 * kWorkloadTree.GetWidth(kWorkloadTree.GetDepth(group));
     for (;;) {
       std::string key = fmt::format("{}{}", "ab\xFF"[Draw(3)], Draw(number_count));
+      if (has_collisions_) key = MakeCollidingKey(key, Draw(kVariantCount));
       if (fork_interval_ == 0 || IsKeyInRange(key, kWorkloadTree.GetRange(group))) return key;
     }
+  }
+
+  // For a record without a payload that has the index of a record of `key`.
+  std::string DrawSideKey(GroupId group, std::string_view key) {
+    if (!has_collisions_ || IsSharedKey(key) || Draw(4) == 0) return DrawAnyKey(group);
+    return MakeCollidingKey(key.substr(0, kCollidingNameSize), Draw(kVariantCount));
   }
 
   // For a record without a payload.
@@ -414,7 +427,7 @@ class RandomWorkload {
   void AddSideRecords(GroupId group, LogEntry& entry) {
     for (uint64_t count = 1 + Draw(3); count != 0; --count) {
       ObjectRecord record{entry.record.position, Draw(3) == 0 ? EntryKind::kDelete : EntryKind::kPut,
-                          DrawAnyKey(group)};
+                          DrawSideKey(group, entry.record.key)};
       if (entry.FindChange(record.key) != nullptr) continue;
       if (record.kind == EntryKind::kPut) record.modified_unix_us = ++next_number_;
       if (!entry.side_records) entry.side_records.emplace();
@@ -435,7 +448,13 @@ class RandomWorkload {
       if (entry.index() == index) return;
     }
     const std::vector<ObjectRecord> next = model_.ScanByIndex(group, index - 1, 1);
-    if (!next.empty() && next[0].position.index == index) return Call(&Store::InstallRecord, group, next[0], true);
+    if (!next.empty() && next[0].position.index == index) {
+      // A catch-up installs the records of an entry one by one, so a checkpoint may hold only some.
+      const ObjectRecord record = has_collisions_ && Draw(4) != 0
+                                      ? ObjectRecord{next[0].position, EntryKind::kPut, DrawSideKey(group, next[0].key)}
+                                      : next[0];
+      return Call(&Store::InstallRecord, group, record, true);
+    }
     installed_indexes_[group].insert(index);
     const ObjectRecord record = DrawRecord(group, index);
     const Bytes payload = record.HasInlinePayload() && Draw(2) == 0 ? MakeRecordPayload(record) : Bytes();
@@ -510,6 +529,7 @@ class RandomWorkload {
   std::optional<GroupId> deleted_root_;
   uint64_t fork_interval_ = 0;
   uint64_t fork_count_ = 0;
+  bool has_collisions_ = false;
   std::vector<Epoch> terms_ = std::vector<Epoch>(kWorkloadGroupIdLimit, 1);
   std::map<GroupId, std::set<LogIndex>> installed_indexes_;
 };
