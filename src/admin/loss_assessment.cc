@@ -1,7 +1,5 @@
 #include "admin/loss_assessment.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
@@ -146,19 +144,6 @@ std::map<GroupId, Copies> CollectCopies(const Replies& replies) {
   return copies_by_group;
 }
 
-// Fails if one of the `replies` of the best survivors cannot show that its logs are durable.
-Status CheckSourcesReportSyncs(const Replies& replies) {
-  std::vector<NodeId> old_nodes;
-  for (const auto& [node, reply] : replies) {
-    if (IsOldRelease(reply)) old_nodes.push_back(node);
-  }
-  if (old_nodes.empty()) return {};
-  return MakeError(StatusCode::kUnavailable,
-                   "the best copies of some groups are on the nodes {}, whose release 0244dab cannot confirm that they "
-                   "are durable; upgrade those nodes, and try again",
-                   fmt::join(old_nodes, ", "));
-}
-
 // Whether the best survivor of `lost`, whose node sent `reply`, would still be the best one after a power loss.
 bool IsSourceDurable(const LostGroup& lost, const InspectReply& reply) {
   if (!HasUnsyncedGroup(reply)) return true;
@@ -178,7 +163,6 @@ Status WaitForDurableSources(AdminClient& client, const std::vector<LostGroup>& 
   while (!groups_by_node.empty()) {
     const Replies replies = InspectAllNodes(client, groups_by_node, timeout);
     KASKADE_RETURN_IF_ERROR(CheckAllHaveReplied(groups_by_node, replies));
-    KASKADE_RETURN_IF_ERROR(CheckSourcesReportSyncs(replies));
     for (auto& [node, node_groups] : groups_by_node) {
       const InspectReply& reply = replies.at(node);
       std::erase_if(node_groups, [&](GroupId group) {

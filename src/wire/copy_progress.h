@@ -62,11 +62,6 @@ inline GroupInspection ExtendToNewestRecord(GroupInspection copy, const InspectR
   return copy;
 }
 
-// Whether `reply`, to a request for at least one group, is from release 0244dab, which does not report its syncs.
-inline bool IsOldRelease(const InspectReply& reply) {
-  return std::ranges::find(reply.gauges, kUnsyncedGroupsGauge, &Counter::name) == reply.gauges.end();
-}
-
 // Whether a requested group waits for a sync. A crash would then shorten its log, which might no longer be the highest.
 inline bool HasUnsyncedGroup(const InspectReply& reply) {
   return std::ranges::any_of(
