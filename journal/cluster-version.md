@@ -28,6 +28,18 @@ The handshake's refusal carries a text that 0.2.0 already shows. Its commands ex
 - A monitor that is down keeps the cluster at version 1, since it might run 0.2.0 and lead. A node that is down does not, since it cannot boot without a monitor.
 - The mark of an upgrade from 0244dab shared the field, and is gone. It made gateways of 0.2.0 cooperate with those of 0244dab, which new servers refuse.
 
+## Version 4
+
+Fixes after 0.3.0 change formats and messages among monitors and nodes, but nothing that clients need. So version 4 refuses only monitors and nodes of 0.3.0, and needs no command.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where is it encoded? | As a mark in the upper 16 bits of the recovery limit, which only nodes and monitors read | A 4 in the last setting: 0.3.0 reads any value but 2 and 3 as version 1, so its clients would route keys wrongly and refuse a map with a split. The free bit of `serial_steps`: any bit there turns takeovers off. |
+| How does a monitor know a server's release? | By feature bit 7 of its control connection | A field in `WitnessStatus`: replies embed that struct, and 0.3.0 could not decode them. |
+| Does a node that is down count? | Yes, until it is out | As at version 1: a pause of a second of the last old rack would raise the version, and lock that rack out until an operator upgrades it. |
+
+The recovery limit now ends at 2^48 bytes a second.
+
 ## Checks
 
 `tests/cluster/test_upgrade.py` passes through all three versions under load from both releases, with a killed node of each release, and with no failed request. It was also the first run of the jump to wide epochs in a serving cluster.

@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <set>
@@ -83,7 +84,8 @@ Status FinishUpgrade(const CommandLine& command_line, const AdminSession& sessio
   if (version == ClusterVersion::kMixedServers) {
     return MakeError(StatusCode::kConditionFailed, "the cluster version is {}", FormatClusterVersion(*status));
   }
-  json result = {{"cluster_version", ClusterVersion::kUpgradedClients}, {"refused_clients", json::array()}};
+  const ClusterVersion new_version = std::max(version, ClusterVersion::kUpgradedClients);
+  json result = {{"cluster_version", new_version}, {"refused_clients", json::array()}};
   if (version == ClusterVersion::kUpgradedServers) {
     const ClientSurvey survey = SurveyOutdatedClients(session, *status);
     fmt::print(stderr, "{}\n", FormatSurvey(survey));
@@ -97,7 +99,8 @@ Status FinishUpgrade(const CommandLine& command_line, const AdminSession& sessio
       result["refused_clients"].push_back({{"host", host}, {"count", instances.size()}});
     }
   }
-  session.PrintResult(result, "the upgrade is finished: the cluster version is 3");
+  session.PrintResult(
+      result, fmt::format("the upgrade is finished: the cluster version is {}", static_cast<uint32_t>(new_version)));
   return {};
 }
 
@@ -110,17 +113,20 @@ ClusterVersion GetClusterVersion(const json& status) {
 std::string FormatClusterVersion(const json& status) {
   const ClusterVersion version = GetClusterVersion(status);
   std::string text = std::to_string(static_cast<uint32_t>(version));
+  constexpr size_t kMaxListedServers = 10;
+  auto servers = status.value("outdated_servers", std::vector<std::string>{"the leading monitor"});
+  if (servers.size() > kMaxListedServers) {
+    servers[kMaxListedServers - 1] = fmt::format("{} more", servers.size() - kMaxListedServers + 1);
+    servers.resize(kMaxListedServers);
+  }
   if (version == ClusterVersion::kUpgradedServers) {
     text += "; run `kaskade finish-upgrade` once all gateways and clients are upgraded";
   } else if (version == ClusterVersion::kMixedServers && status.at("epoch") != 0) {
-    constexpr size_t kMaxListedServers = 10;
-    auto servers = status.value("outdated_servers", std::vector<std::string>{"the leading monitor"});
-    if (servers.size() > kMaxListedServers) {
-      servers[kMaxListedServers - 1] = fmt::format("{} more", servers.size() - kMaxListedServers + 1);
-      servers.resize(kMaxListedServers);
-    }
     text += servers.empty() ? "; it rises to 2 once most nodes, and at least 3, run on disks that are not full"
                             : fmt::format("; it rises to 2 once these run release 0.3.0: {}", fmt::join(servers, ", "));
+  } else if (version == ClusterVersion::kUpgradedClients) {
+    text += fmt::format("; it rises to 4 once these run a release after 0.3.0: {}",
+                        fmt::join(servers.empty() ? std::vector<std::string>{"all monitors"} : servers, ", "));
   }
   return EscapeText(text);
 }

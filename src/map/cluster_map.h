@@ -51,11 +51,16 @@ enum SerialStep : uint8_t {
 };
 
 struct ClusterSettings {
+  static constexpr uint64_t kMaxRecoveryLimit = (uint64_t{1} << 48) - 1;
+  static constexpr uint64_t kVersion4Mark = uint64_t{0x7604} << 48;
+
   // Off by default: each step only adds stall. Turn steps on to measure the serial baseline (journal/peering.md).
   uint8_t serial_steps = 0;
   uint32_t inline_limit = 128 * 1024;  // Larger payloads are staged as blobs (rule L).
-  uint64_t recovery_bytes_per_s = 0;   // Limit for what one node pulls; 0 leaves the rate to the node's pacing.
-  bool maintenance = false;            // No data moves because of down nodes.
+  // The recovery limit, and from version 4 kVersion4Mark above it. Clients of release 0.3.0 ignore this field, whereas
+  // they would read a 4 in `encoded_version` as version 1.
+  uint64_t encoded_recovery_limit = 0;
+  bool maintenance = false;  // No data moves because of down nodes.
   // Clients of release 0.2.0 could not decode a further field, so this is their unused length of a read lease. At
   // version 1 it keeps what earlier releases wrote: 0, 1 or a multiple of 1,000. The upper 32 bits are the root
   // count, so those clients cannot decode a map with a split.
@@ -63,17 +68,29 @@ struct ClusterSettings {
 
   ClusterVersion GetVersion() const {
     const auto version = static_cast<ClusterVersion>(encoded_version & UINT32_MAX);
+    if (version == ClusterVersion::kUpgradedClients && (encoded_recovery_limit & ~kMaxRecoveryLimit) == kVersion4Mark)
+      return ClusterVersion::kServersAfter030;
     const bool is_raised = version == ClusterVersion::kUpgradedServers || version == ClusterVersion::kUpgradedClients;
     return is_raised ? version : ClusterVersion::kMixedServers;
   }
   void SetVersion(ClusterVersion version) {
-    encoded_version = (uint64_t{GetRootGroupCount()} << 32) | static_cast<uint32_t>(version);
+    encoded_recovery_limit = GetRecoveryLimit() | (version == ClusterVersion::kServersAfter030 ? kVersion4Mark : 0);
+    encoded_version = (uint64_t{GetRootGroupCount()} << 32) |
+                      static_cast<uint32_t>(std::min(version, ClusterVersion::kUpgradedClients));
+  }
+  // The bytes per second that one node may pull; 0 leaves the rate to the node's pacing.
+  uint64_t GetRecoveryLimit() const { return std::min(encoded_recovery_limit - GetVersionMark(), kMaxRecoveryLimit); }
+  void SetRecoveryLimit(uint64_t bytes_per_s) {
+    encoded_recovery_limit = GetVersionMark() | std::min(bytes_per_s, kMaxRecoveryLimit);
   }
   // The number of groups before the first split, or 0 if there has been none.
   uint32_t GetRootGroupCount() const { return encoded_version >> 32; }
   void SetRootGroupCount(uint32_t count) { encoded_version = (uint64_t{count} << 32) | (encoded_version & UINT32_MAX); }
 
   bool operator==(const ClusterSettings&) const = default;
+
+ private:
+  uint64_t GetVersionMark() const { return GetVersion() == ClusterVersion::kServersAfter030 ? kVersion4Mark : 0; }
 };
 
 struct NodeChange {

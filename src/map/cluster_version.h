@@ -12,8 +12,11 @@ enum class ClusterVersion : uint32_t {
   kMixedServers = 1,
   // Monitors and nodes of 0.2.0 are refused. Its clients must still decode the map and all that they are sent.
   kUpgradedServers = 2,
-  // All programs of 0.2.0 are refused. New clusters start here.
+  // All programs of 0.2.0 are refused.
   kUpgradedClients = 3,
+  // Monitors and nodes of 0.3.0 are refused. Its clients, gateways and index servers must still decode the map and all
+  // that they are sent. New clusters start here.
+  kServersAfter030 = 4,
 };
 
 }  // namespace kaskade

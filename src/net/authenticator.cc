@@ -14,7 +14,7 @@ namespace {
 constexpr std::string_view kMagic = "KASKADE";
 constexpr uint32_t kMinVersion = 1;
 constexpr uint32_t kMaxVersion = 1;
-constexpr uint64_t kFeatures = kRequiredFeatures | kClusterVersionFeature;
+constexpr uint64_t kFeatures = kRequiredFeatures | kClusterVersionFeature | kVersion4Feature;
 constexpr std::array kComparedKeyKinds{KeyKind::kClient, KeyKind::kAdmin, KeyKind::kGateway};
 constexpr size_t kNonceSize = 16;
 
@@ -123,6 +123,10 @@ Status Authenticator::CheckVersion(const Handshake& handshake, ClusterVersion ve
   const ClusterVersion refusing_version =
       is_server ? ClusterVersion::kUpgradedServers : ClusterVersion::kUpgradedClients;
   if (version < refusing_version) return {};
+  const bool is_node_or_monitor = handshake.peer.role == Role::kNode || handshake.peer.role == Role::kMonitor;
+  if (is_node_or_monitor && version == ClusterVersion::kServersAfter030 && handshake.GetSupportedVersion() < version) {
+    return refuse("release 0.3.0 or earlier, but cluster version 4 needs a later one");
+  }
   if (handshake.IsOutdated()) {
     return refuse(
         fmt::format("release 0.2.0, but cluster version {} needs 0.3.0 or later", static_cast<uint32_t>(version)));

@@ -26,6 +26,8 @@ inline constexpr uint64_t kRequiredFeatures = 1 | 4 | 8 | 16;
 inline constexpr uint64_t kClusterVersionFeature = 32;
 // Set in a Challenge: the acceptor has the initiator's gateway key, which signs the rest of the handshake.
 inline constexpr uint64_t kGatewayKeyFeature = 64;
+// Set by the releases after 0.3.0: the process knows cluster version 4.
+inline constexpr uint64_t kVersion4Feature = 128;
 
 // The state of one connection's three-frame handshake, and its outcome.
 struct Handshake {
@@ -43,6 +45,10 @@ struct Handshake {
   MacKey& GetSessionKey() const { return gateway_key ? *gateway_key : *key; }
   // Whether the peer runs release 0.2.0.
   bool IsOutdated() const { return (features & kClusterVersionFeature) == 0; }
+  ClusterVersion GetSupportedVersion() const {
+    if (IsOutdated()) return ClusterVersion::kMixedServers;
+    return (features & kVersion4Feature) != 0 ? ClusterVersion::kServersAfter030 : ClusterVersion::kUpgradedClients;
+  }
 };
 
 // Holds the identity and keys of a process. Not thread-safe.

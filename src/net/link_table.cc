@@ -168,6 +168,11 @@ bool LinkTable::IsConnected(PeerId id) const {
   return peer != nullptr && std::ranges::any_of(peer->links, &Link::IsEstablished);
 }
 
+ClusterVersion LinkTable::GetSupportedVersion(PeerId id) const {
+  const Session* session = FindEstablishedSession(id, Channel::kControl);
+  return session != nullptr ? session->handshake.GetSupportedVersion() : ClusterVersion::kMixedServers;
+}
+
 std::string LinkTable::DescribeAddress(PeerId id) const {
   const Session* session = FindEstablishedSession(id, Channel::kControl);
   return session != nullptr ? DescribeRemoteAddress(session->GetSocket()) : "a closed connection";

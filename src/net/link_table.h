@@ -49,7 +49,9 @@ struct Link {
   size_t GetQueuedSize() const { return IsEstablished() ? session->GetOutputSize() : waiting_size; }
   // Whether the peer is known not to understand the message type `type`.
   bool RejectsType(size_t type) const {
-    return type >= kFirstUpgradedMessageType && IsEstablished() && session->handshake.IsOutdated();
+    if (type < kFirstUpgradedMessageType || !IsEstablished()) return false;
+    return session->handshake.GetSupportedVersion() <
+           (type < kFirstVersion4MessageType ? ClusterVersion::kUpgradedServers : ClusterVersion::kServersAfter030);
   }
   // `frame` is a result of MakeMessageFrame. It is dropped, now or after the handshake, if RejectsType holds.
   void AppendFrame(const Bytes& frame);
@@ -85,6 +87,7 @@ class LinkTable {
   BulkProgress GetBulkProgress(PeerId id) const;
   TimePoint GetPartialMessageTime(PeerId id) const;
   bool IsConnected(PeerId id) const;
+  ClusterVersion GetSupportedVersion(PeerId id) const;
 
   // As in Transport.
   std::string DescribeAddress(PeerId id) const;

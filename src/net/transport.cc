@@ -71,6 +71,7 @@ class SocketTransport final : public Transport {
   std::vector<OutdatedClient> ListOutdatedClients() const override { return links_.ListOutdatedClients(); }
 
   void SetClusterVersion(ClusterVersion version) override { links_.SetClusterVersion(version); }
+  ClusterVersion GetSupportedVersion(PeerId id) const override { return links_.GetSupportedVersion(id); }
 
   void Connect(PeerId id) override { links_.Connect(id); }
 

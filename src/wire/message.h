@@ -100,6 +100,8 @@ using MessageVariant = std::variant<
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.
 inline constexpr size_t kFirstUpgradedMessageType = boost::mp11::mp_find<MessageVariant, WitnessRequest>::value;
+// Likewise for release 0.3.0, whose clients, gateways and index servers still run at cluster version 4.
+inline constexpr size_t kFirstVersion4MessageType = boost::mp11::mp_find<MessageVariant, EpochDenial>::value + 1;
 
 template <typename Body>
 concept MessageBody = boost::mp11::mp_contains<MessageVariant, Body>::value;

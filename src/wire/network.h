@@ -63,6 +63,9 @@ class Network {
 
   // A server calls this with each map. It disconnects and refuses the peers whose release `version` excludes.
   virtual void SetClusterVersion(ClusterVersion /*version*/) {}
+  // Returns the highest version that the release of `peer` supports, or version 1 without a connection. Only the
+  // decision to raise the cluster version may depend on it.
+  virtual ClusterVersion GetSupportedVersion(PeerId /*peer*/) const { return ClusterVersion::kServersAfter030; }
 
   // Opens a connection ahead of its first use, unless one is open or opening. Replaces one that has stalled.
   virtual void Connect(PeerId peer) = 0;

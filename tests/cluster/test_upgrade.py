@@ -1,4 +1,4 @@
-"""The rolling upgrade from the last release, whose `kaskade` program KASKADE_RELEASED_BINARY names."""
+"""The rolling upgrade from release 0.2.0, whose `kaskade` program KASKADE_RELEASED_BINARY names."""
 
 import contextlib
 import os
@@ -107,7 +107,7 @@ def test_rolling_upgrade_under_load_from_old_and_new_clients(select_release):
             select_release("new")
             result = deployment.run("finish-upgrade", stdin=b"finish\n")
             assert b"No client or gateway of release 0.2.0 is connected" in result.stderr, result
-            assert get_cluster_version(deployment) == 3
+            wait_until(lambda: get_cluster_version(deployment) == 4, "cluster version 4")
         assert_objects_are_usable(deployment)
         deployment.run("split", "--all", "--force")
         deployment.wait_until_clean()
@@ -150,12 +150,13 @@ def test_old_servers_are_refused_at_version_2_and_old_clients_at_version_3(selec
         deployment.wait_until_clean()
 
         select_release("old")
-        refusal = b"runs release 0.2.0, but cluster version 3 needs 0.3.0 or later; upgrade it"
+        refusal = b"runs release 0.2.0, but cluster version 4 needs 0.3.0 or later; upgrade it"
         pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
         with deployment.start_command("put", "key", "-", "--timeout-s", 3, **pipes) as put:
             put.stdin.write(bytes(10_000_000))
             select_release("new")
             assert [host["count"] for host in deployment.run_json("finish-upgrade", "--yes")["refused_clients"]] == [1]
+            wait_until(lambda: get_cluster_version(deployment) == 4, "cluster version 4")
             deployment.wait_until_clean()  # Each node has the new map.
             _, error = put.communicate(bytes(1_000_000))
         assert put.returncode != 0 and refusal in error, error
@@ -165,7 +166,7 @@ def test_old_servers_are_refused_at_version_2_and_old_clients_at_version_3(selec
             assert result.returncode == PERMISSION_DENIED and refusal in result.stderr, result
         select_release("new")
         assert deployment.get_object("key") == b"value"
-        assert deployment.run_json("finish-upgrade") == {"cluster_version": 3, "refused_clients": []}
+        assert deployment.run_json("finish-upgrade") == {"cluster_version": 4, "refused_clients": []}
 
 
 def test_a_cluster_without_takeovers_reaches_version_2(select_release):
@@ -207,10 +208,10 @@ def test_finish_upgrade_refuses_while_a_key_has_the_routed_prefix(select_release
         assert deployment.run("ls").stdout == b""
 
 
-def test_new_cluster_has_version_3(deployment, select_release):
-    assert b"cluster version 3 needs 0.3.0" in deployment.run("ls", check=False).stderr
+def test_new_cluster_has_version_4(deployment, select_release):
+    assert b"cluster version 4 needs 0.3.0" in deployment.run("ls", check=False).stderr
     select_release("new")
-    assert get_cluster_version(deployment) == 3
+    assert get_cluster_version(deployment) == 4
 
 
 def test_hosts_and_disk_sizes_replace_the_weights_at_version_3(select_release):

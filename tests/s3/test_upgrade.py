@@ -181,7 +181,8 @@ def test_an_old_gateway_serves_at_version_2_and_names_the_cause_at_version_3(sel
             old.put_object(Bucket="clips", Key="single", Body=b"refused")
         return None if "no progress for" in str(raised.value) else str(raised.value)
 
-    assert "cluster version 3 needs 0.3.0 or later" in wait_until(get_refusal_cause, "the timeout of the client")
+    cause = wait_until(get_refusal_cause, "the timeout of the client")
+    assert "runs release 0.2.0, but cluster version" in cause and "needs 0.3.0 or later" in cause
     with run_gateway(cluster) as (endpoint, _):
         assert read_bucket(endpoint.create_client()) == expected
 

@@ -87,7 +87,7 @@ void DrawMonitorOptions(KeyedRandom& random, MonitorOptions& monitor) {
     monitor.initial_settings.serial_steps =
         random.DrawFlag(0.3) ? uint32_t{kAllSerialSteps} : random.DrawInteger(1, kAllSerialSteps);
   }
-  if (random.DrawFlag(0.2)) monitor.initial_settings.recovery_bytes_per_s = random.DrawInteger(5'000, 100'000);
+  if (random.DrawFlag(0.2)) monitor.initial_settings.SetRecoveryLimit(random.DrawInteger(5'000, 100'000));
   monitor.stand_in_voters = random.DrawFlag(0.7);
   monitor.boot_epoch_interval = random.DrawDuration(1ms, 50ms);
   monitor.background_epoch_interval = random.DrawDuration(1ms, 100ms);

@@ -303,7 +303,7 @@ json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epo
     outdated.push_back(DescribePeer(server));
   }
   result["maintenance"] = map.settings.maintenance;
-  result["recovery_bytes_per_s"] = map.settings.recovery_bytes_per_s;
+  result["recovery_bytes_per_s"] = map.settings.GetRecoveryLimit();
   const double recovery_rate = view.reports.GetRecoveryRate();
   result["recovery_objects_per_s"] = recovery_rate;
   result["recovery_remaining_s"] = health.missing_count > 0 && recovery_rate > 0

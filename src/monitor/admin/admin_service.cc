@@ -248,7 +248,7 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
   if (command == "finish-upgrade") return FinishUpgrade;
   if (command == "throttle") {
     return [rate = request.at("bytes_per_s").get<uint64_t>()](EpochBuilder& builder) {
-      builder.GetSettings().recovery_bytes_per_s = rate;
+      builder.GetSettings().SetRecoveryLimit(rate);
       return Status();
     };
   }

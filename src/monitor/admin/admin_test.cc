@@ -84,7 +84,7 @@ class AttemptTest : public AdminTest {
     const json request = {{"command", "throttle"}, {"bytes_per_s", 5}, {"deadline_us", deadline_us}};
     return cluster_.CallMonitorOnce(request, 5s);
   }
-  uint64_t GetThrottle() { return cluster_.GetMonitor(0).GetMap().settings.recovery_bytes_per_s; }
+  uint64_t GetThrottle() { return cluster_.GetMonitor(0).GetMap().settings.GetRecoveryLimit(); }
 };
 
 TEST_F(AttemptTest, TakesEffectOnlyIfItArrivesBeforeItsDeadline) {

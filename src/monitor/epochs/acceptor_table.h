@@ -30,6 +30,10 @@ class AcceptorTable {
   // Whether `peer` has sent a status within the witness timeout.
   bool IsAnswering(PeerId peer) const { return FindStatus(peer) && GetSilence(peer) < options_.witness_timeout; }
   bool HasOtherHistoryId(PeerId peer) const;
+  // Whether the process that is connected as `peer` supports `version`.
+  bool SupportsVersion(PeerId peer, ClusterVersion version) const {
+    return network_.GetSupportedVersion(peer) >= version;
+  }
 
   // Requests the highest offered state that is unknown, unless a request is in flight.
   void FetchOffer();

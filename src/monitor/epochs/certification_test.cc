@@ -26,7 +26,7 @@ class CertificationTest : public testing::Test {
   void TearDown() override { EXPECT_EQ(is_forked_, expects_fork_); }
 
   const MonitorState& GetState() { return cluster_.GetMonitor(0).GetState(); }
-  uint64_t GetRate() { return GetState().map.settings.recovery_bytes_per_s; }
+  uint64_t GetRate() { return GetState().map.settings.GetRecoveryLimit(); }
   bool SetRate(uint64_t rate) {
     return cluster_.CallMonitor({{"command", "throttle"}, {"bytes_per_s", rate}}).code == StatusCode::kOk;
   }
@@ -295,7 +295,7 @@ TEST_F(ForkTest, OverrideContinuesTheHistoryThatMoreWitnessesHold) {
   EXPECT_EQ(OverrideQuorum({0, 1}), StatusCode::kOk);
   cluster_.RunFor(2s);
   for (uint32_t index = 0; index < 3; ++index) {
-    EXPECT_EQ(cluster_.GetMonitor(index).GetMap().settings.recovery_bytes_per_s, 2);
+    EXPECT_EQ(cluster_.GetMonitor(index).GetMap().settings.GetRecoveryLimit(), 2);
   }
 }
 
@@ -506,7 +506,33 @@ TEST_F(UpgradeTest, FirstWitnessesWaitForAllServers) {
   cluster_.store = {};
   RestartSite({0, 1, 2});
   EXPECT_EQ(GetRate(), 1);
+  EXPECT_EQ(GetStatus().at("cluster_version"), 4);
+}
+
+TEST_F(UpgradeTest, Version4WaitsForEachMonitorAndForEachNodeThatIsIn) {
+  cluster_.peers_without_version_4 = {MakeMonitorPeer(2), MakeNodePeer(2)};
+  cluster_.nodes[2].has_acceptor = true;
+  cluster_.StartNode(2);
+  cluster_.RunFor(3s);
+  ASSERT_TRUE(SetRate(1));
+  ASSERT_EQ(cluster_.CallMonitorOnce({{"command", "finish-upgrade"}}, 5s).code, StatusCode::kOk);
+  cluster_.RunFor(3s);
+  EXPECT_EQ(GetStatus().at("outdated_servers"), json::array({"monitor 2", "node 2"}));
+  cluster_.KillNode(2);
+  cluster_.peers_without_version_4 = {MakeNodePeer(2)};
+  cluster_.RunFor(3s);
   EXPECT_EQ(GetStatus().at("cluster_version"), 3);
+  cluster_.peers_without_version_4.clear();
+  cluster_.StartNode(2);
+  cluster_.RunFor(3s);
+  EXPECT_EQ(GetStatus().at("cluster_version"), 4);
+  EXPECT_EQ(GetRate(), 1);
+  EXPECT_EQ(GetState().map.settings.encoded_version, 3) << "clients of release 0.3.0 read this field";
+
+  ASSERT_TRUE(SetRate(2));
+  ASSERT_EQ(cluster_.CallMonitorOnce({{"command", "finish-upgrade"}}, 5s).code, StatusCode::kOk);
+  EXPECT_EQ(GetStatus().at("cluster_version"), 4);
+  EXPECT_EQ(GetRate(), 2);
 }
 
 TEST_F(UpgradeTest, RepairNeedsAllNodes) {

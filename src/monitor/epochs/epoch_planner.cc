@@ -10,6 +10,7 @@
 #include "monitor/placement/stand_in_policy.h"
 #include "monitor/placement/substitutes.h"
 #include "monitor/placement/target_policy.h"
+#include "monitor/upgrade_policy.h"
 
 namespace kaskade {
 namespace {
@@ -171,6 +172,7 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
   if (runs_background || is_request_urgent) row_changes_.ApplyRequests(*builder);
   if (runs_background) ForgetDeclaredStores(*builder);
   if (runs_policy) PlanBackgroundChanges(*builder);
+  if (runs_policy && !is_boot_due) RaiseVersionForServers(*builder, options_, log_, arbiter_);
   if (builder->GetNodes().empty()) return std::nullopt;
   witness_policy_.UpdateWitnesses(*builder);
   if (!builder->HasChanges() && !log_.NeedsEpoch()) builder.reset();

@@ -117,7 +117,7 @@ TEST_P(RecoveryLinkTest, QueueOfAnIdleNodeCausesNoSuspicion) {
 TEST_P(RecoveryLinkTest, LimitHoldsInEveryShortInterval) {
   constexpr uint64_t kLimit = 20'000'000;
   link_bytes_per_s_ = 100 * kLimit;
-  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.recovery_bytes_per_s = kLimit; });
+  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.SetRecoveryLimit(kLimit); });
   EXPECT_GT(Recover(/*has_clients=*/true), 0.8 * kLimit);
   uint64_t interval_bytes = 0;
   auto first = arrivals_.begin();

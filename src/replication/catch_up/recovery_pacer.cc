@@ -193,7 +193,7 @@ TimePoint RecoveryPacer::GetBaseMeasurementEnd() const {
 }
 
 uint64_t RecoveryPacer::GetOperatorLimit() const {
-  const uint64_t limit = context_.map.settings.recovery_bytes_per_s;
+  const uint64_t limit = context_.map.settings.GetRecoveryLimit();
   return limit == 0 ? UINT64_MAX : limit;
 }
 

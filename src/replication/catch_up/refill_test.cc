@@ -48,7 +48,7 @@ TEST_F(RefillTest, IdleNodeGetsPayloadsWithTheirRecords) {
 }
 
 TEST_F(RefillTest, ThrottledNodeGetsMetadataFirst) {
-  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.recovery_bytes_per_s = 10 * kObjectSize; });
+  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.SetRecoveryLimit(10 * kObjectSize); });
   cluster_.Restart(2);
   ExpectClean();
   EXPECT_EQ(pulled_count_, kObjectCount);

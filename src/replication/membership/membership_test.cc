@@ -94,7 +94,7 @@ class VerificationProgressTest : public testing::Test {
 
   void AddPastMember() {
     cluster_.CommitEpoch([](ClusterMap& map) {
-      map.settings.recovery_bytes_per_s = 1'000'000;
+      map.settings.SetRecoveryLimit(1'000'000);
       map.groups[0].past_members = {map.GetMember(3)};
     });
   }
@@ -137,7 +137,7 @@ TEST(PastMemberReadingTest, ObeysTheRecoveryLimitAndReadsEachPayloadOnce) {
   ScriptedCluster cluster({.recovery_batch_objects = 1});
   for (size_t index = 0; index < kObjectCount; ++index) Put(cluster, std::to_string(index), value);
   cluster.CommitEpoch([](ClusterMap& map) {
-    map.settings.recovery_bytes_per_s = 1'000'000;
+    map.settings.SetRecoveryLimit(1'000'000);
     map.groups[0].past_members = {map.GetMember(3)};
   });
   cluster.RunFor(1s);
@@ -200,7 +200,7 @@ class PlannedMoveTest : public testing::Test {
   PlannedMoveTest() {
     for (int index = 0; index < 50; ++index) Put(cluster_, std::to_string(index), std::string(100'000, 'x'));
     cluster_.CommitEpoch([](ClusterMap& map) {
-      map.settings.recovery_bytes_per_s = 1'000'000;
+      map.settings.SetRecoveryLimit(1'000'000);
       map.groups[0].targets = {0, 1, 3};
     });
     cluster_.RunFor(1s);
@@ -227,7 +227,7 @@ TEST_F(PlannedMoveTest, PromotesTheSuccessorAtOnceWhenThatVoterFails) {
 }
 
 TEST_F(PlannedMoveTest, PromotesASuccessorThatNewBlobsOutrun) {
-  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.recovery_bytes_per_s = 1; });
+  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.SetRecoveryLimit(1); });
   cluster_.RunFor(5s);
   ASSERT_FALSE(IsPromoted());
   WriteObject(cluster_, /*is_blob=*/true);

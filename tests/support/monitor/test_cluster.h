@@ -167,6 +167,7 @@ class MonitorTestCluster {
   size_t map_message_count = 0;         // From monitors to nodes.
   std::vector<MapDelta> client_deltas;  // Of the latest update to any client.
   Epoch denied_epoch = 0;
+  std::vector<PeerId> peers_without_version_4;  // They run release 0.3.0, or are not connected.
 
  private:
   class MonitorProcess final : public Network, public EpochStore, public std::enable_shared_from_this<MonitorProcess> {
@@ -196,6 +197,10 @@ class MonitorTestCluster {
 
     void SetAddress(PeerId /*peer*/, const std::string& /*address*/) override {}
     void Connect(PeerId /*peer*/) override {}
+    ClusterVersion GetSupportedVersion(PeerId peer) const override {
+      return Contains(cluster_.peers_without_version_4, peer) ? ClusterVersion::kUpgradedClients
+                                                              : ClusterVersion::kServersAfter030;
+    }
     bool IsCongested(PeerId /*peer*/) const override { return false; }
     void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override {}
     std::vector<Datagram> ReceiveDatagrams() override { return {}; }

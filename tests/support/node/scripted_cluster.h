@@ -82,7 +82,7 @@ class ScriptedCluster {
 
   void SplitGroup(GroupId group) {
     CommitEpoch([&](ClusterMap& map) {
-      map.settings.SetVersion(ClusterVersion::kUpgradedClients);
+      map.settings.SetVersion(std::max(map.settings.GetVersion(), ClusterVersion::kUpgradedClients));
       map.SplitGroup(group);
     });
   }
