@@ -49,7 +49,8 @@ class Listing {
     const StoredObject object = HasRecord(info) ? StoredObject::Decode(info) : StoredObject();
     xml.Open(name);
     AddKey("Key", key);
-    xml.Add("LastModified", FormatIsoDate(object.modified_unix_us)).Add("ETag", object.GetEtag());
+    const auto format_date = name == "Version" ? FormatIsoDateWithMilliseconds : FormatIsoDate;
+    xml.Add("LastModified", format_date(object.modified_unix_us)).Add("ETag", object.GetEtag());
     xml.AddNumber("Size", object.record.content.size).Add("StorageClass", "STANDARD");
     AddChecksumAlgorithmAndType(xml, object.record.content.checksum);
     if (with_owner) AddOwner(xml);
@@ -151,7 +152,7 @@ Task<HttpResponse> HandleListObjectVersions(Context& context) {
     if (IsDeleteMarker(*entry.info)) {
       xml.Open("DeleteMarker");
       listing.AddKey("Key", entry.key);
-      AddOwner(xml.Add("LastModified", FormatIsoDate(entry.info->modified_unix_us)));
+      AddOwner(xml.Add("LastModified", FormatIsoDateWithMilliseconds(entry.info->modified_unix_us)));
     } else {
       listing.OpenObject("Version", entry.key, *entry.info, true);
     }

@@ -26,18 +26,26 @@ std::string FormatHttpDate(uint64_t unix_us) {
 }
 
 std::string FormatIsoDate(uint64_t unix_us) {
+  return FormatIsoDateWithMilliseconds(unix_us - (unix_us % kMicrosecondsPerSecond));
+}
+
+std::string FormatIsoDateWithMilliseconds(uint64_t unix_us) {
   const std::tm time = ConvertToUtc(unix_us);
-  return fmt::format(FMT_COMPILE("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.000Z"), time.tm_year + 1900, time.tm_mon + 1,
-                     time.tm_mday, time.tm_hour, time.tm_min, time.tm_sec);
+  return fmt::format(FMT_COMPILE("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:03}Z"), time.tm_year + 1900, time.tm_mon + 1,
+                     time.tm_mday, time.tm_hour, time.tm_min, time.tm_sec, unix_us % kMicrosecondsPerSecond / 1000);
 }
 
 std::string FormatCompactDate(uint64_t unix_us) { return fmt::format("{:%Y%m%dT%H%M%S}Z", ConvertToUtc(unix_us)); }
 
 std::optional<int64_t> ParseDate(std::string_view text) {
-  const std::string terminated(text);
-  for (const char* format : {"%Y%m%dT%H%M%SZ", "%a, %d %b %Y %H:%M:%S GMT", "%a, %d %b %Y %H:%M:%S -0000",
-                             "%a, %d %b %Y %H:%M:%S +0000", "%a, %d %b %Y %H:%M:%S UTC", "%A, %d-%b-%y %H:%M:%S GMT",
-                             "%a %b %d %H:%M:%S %Y", "%Y-%m-%dT%H:%M:%S.000Z", "%Y-%m-%dT%H:%M:%SZ"}) {
+  std::string terminated(text);
+  // Only the ISO format has a fraction of a second.
+  constexpr size_t kFractionOffset = std::string_view("1994-11-06T08:49:37").size();
+  if (text.find('.') == kFractionOffset)
+    terminated.erase(kFractionOffset, text.find_first_not_of("0123456789", kFractionOffset + 1) - kFractionOffset);
+  for (const char* format :
+       {"%Y%m%dT%H%M%SZ", "%a, %d %b %Y %H:%M:%S GMT", "%a, %d %b %Y %H:%M:%S -0000", "%a, %d %b %Y %H:%M:%S +0000",
+        "%a, %d %b %Y %H:%M:%S UTC", "%A, %d-%b-%y %H:%M:%S GMT", "%a %b %d %H:%M:%S %Y", "%Y-%m-%dT%H:%M:%SZ"}) {
     std::tm time{};
     if (strptime(terminated.c_str(), format, &time) != terminated.c_str() + terminated.size()) continue;
     // timegm would take the process-wide time zone lock.

@@ -15,6 +15,9 @@ std::string FormatHttpDate(uint64_t unix_us);
 // "1994-11-06T08:49:37.000Z". The fraction is always zero, so that it equals the HTTP date.
 std::string FormatIsoDate(uint64_t unix_us);
 
+// "1994-11-06T08:49:37.123Z", for times by which clients order the versions of a key.
+std::string FormatIsoDateWithMilliseconds(uint64_t unix_us);
+
 // "19941106T084937Z".
 std::string FormatCompactDate(uint64_t unix_us);
 
