@@ -26,6 +26,7 @@ inline constexpr std::string_view kBucketIndexPrefix = ".s3/i/";      // NUMBER
 inline constexpr std::string_view kObjectPrefix = ".s3/o/";           // NAME/BUCKET_ID/KEY
 inline constexpr std::string_view kDocumentPrefix = ".s3/p/";         // NAME/BUCKET_ID/DOCUMENT/NUMBER
 inline constexpr std::string_view kFenceNamePrefix = ".s3/f/";        // SLOT; the name of a group-local key.
+inline constexpr std::string_view kRuleFenceNamePrefix = ".s3/l/";    // The same, for changes of lifecycle rules.
 inline constexpr std::string_view kSweepKey = ".s3/sweep";
 inline constexpr size_t kBucketCopyCount = 8;
 

@@ -104,8 +104,9 @@ Task<WriteResult> Storage::DeleteBatch(std::string key, Batch batch) {
   co_return result;
 }
 
-Task<WriteResult> Storage::Copy(ObjectInfo source, std::string key, Metadata metadata, Batch batch) {
-  const uint64_t memory_size = std::min(source.size, kMaxMemorySizePerCopy);
+template <typename T>
+Task<T> Storage::RunTransfer(uint64_t size, Task<T> transfer) {
+  const uint64_t memory_size = std::min(size, kMaxMemorySizePerCopy);
   while (copy_memory_size_ + memory_size > kMaxCopyMemorySize) co_await copy_waiters_.Wait();
   copy_memory_size_ += memory_size;
   const auto release_memory = [memory_size](Storage* storage) {
@@ -114,10 +115,31 @@ Task<WriteResult> Storage::Copy(ObjectInfo source, std::string key, Metadata met
   };
   const std::unique_ptr<Storage, decltype(release_memory)> reservation(this, release_memory);
   try {
-    co_return co_await CopyPayload(std::move(source), std::move(key), std::move(metadata), std::move(batch));
+    co_return co_await transfer;
   } catch (const ObjectReplacedError&) {
-    co_return WriteResult();
+    co_return T();
   }
+}
+
+Task<WriteResult> Storage::Copy(ObjectInfo source, std::string key, Metadata metadata, Batch batch) {
+  const uint64_t size = source.size;
+  return RunTransfer(size, CopyPayload(std::move(source), std::move(key), std::move(metadata), std::move(batch)));
+}
+
+Task<bool> Storage::ReadPayload(ObjectInfo source, const std::function<void(const Bytes&)>& consume) {
+  const uint64_t size = source.size;
+  return RunTransfer(size, ConsumePayload(std::move(source), consume));
+}
+
+Task<bool> Storage::ConsumePayload(ObjectInfo source, const std::function<void(const Bytes&)>& consume) {
+  std::optional<OpenedDownload> opened = co_await OpenDownload(source.key, ByteRange());
+  if (!opened || opened->download->GetInfo().version != source.version) co_return false;
+  Bytes chunk = std::move(opened->first_chunk);
+  while (!chunk.empty()) {
+    consume(chunk);
+    chunk = co_await ReadChunk(*opened->download);
+  }
+  co_return true;
 }
 
 Task<WriteResult> Storage::CopyPayload(ObjectInfo source, std::string key, Metadata metadata, Batch batch) {

@@ -68,6 +68,9 @@ class Storage {
   // PutBatch with the payload of `source`. The result has no version if that version of `source` is gone. Copies wait
   // for each other, so that they need a bounded amount of memory together.
   Task<WriteResult> Copy(ObjectInfo source, std::string key, Metadata metadata, Batch batch);
+  // Passes each chunk of the payload of `source` to `consume`, within the memory of the copies. Returns false if that
+  // version of `source` is gone.
+  Task<bool> ReadPayload(ObjectInfo source, const std::function<void(const Bytes&)>& consume);
   // Sends a request to every node.
   Task<ListPage> List(std::string prefix, std::string start_after, uint32_t limit,
                       std::string delimiter = std::string());
@@ -99,6 +102,11 @@ class Storage {
   }
 
  private:
+  // Runs `transfer`, which downloads `size` bytes, once the memory for that is free. Returns T() if the object is
+  // replaced meanwhile.
+  template <typename T>
+  Task<T> RunTransfer(uint64_t size, Task<T> transfer);
+  Task<bool> ConsumePayload(ObjectInfo source, const std::function<void(const Bytes&)>& consume);
   Task<WriteResult> CopyPayload(ObjectInfo source, std::string key, Metadata metadata, Batch batch);
 
   Client& client_;

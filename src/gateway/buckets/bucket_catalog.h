@@ -28,6 +28,8 @@ class BucketCatalog {
   explicit BucketCatalog(Storage& storage) : storage_(storage), records_(storage), fences_(storage) {}
 
   BucketRecords& GetRecords() { return records_; }
+  // See RulePermission.
+  BucketFences& GetRuleFences() { return rule_fences_; }
 
   // Returns false if the bucket exists.
   Task<bool> Create(std::string name, std::string location);
@@ -95,6 +97,7 @@ class BucketCatalog {
   Storage& storage_;
   BucketRecords records_;
   BucketFences fences_;
+  BucketFences rule_fences_{storage_, kRuleFenceNamePrefix};
   TimePoint first_lookup_time_ = kNever;
   std::map<std::string, Entry> entries_;
 };

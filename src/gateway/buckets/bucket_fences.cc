@@ -7,7 +7,6 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
-#include "gateway/layout.h"
 #include "gateway/runtime/request_scope.h"
 
 namespace kaskade::gateway {
@@ -16,9 +15,8 @@ namespace {
 constexpr size_t kMaxConcurrentWriteCount = 1024;
 constexpr size_t kDigitCount = 16;
 
-std::string MakeFenceKey(std::string_view bucket_name, uint64_t hash) {
-  return MakeGroupLocalKey(fmt::format(FMT_COMPILE("{}{}"), kFenceNamePrefix, BucketFences::GetSlot(bucket_name)),
-                           hash);
+std::string MakeFenceKey(std::string_view name_prefix, std::string_view bucket_name, uint64_t hash) {
+  return MakeGroupLocalKey(fmt::format(FMT_COMPILE("{}{}"), name_prefix, BucketFences::GetSlot(bucket_name)), hash);
 }
 
 // Tags sort like their values, and have one size, so that a full disk admits their replacement.
@@ -47,15 +45,16 @@ KnownFence BucketFences::GetKnown(std::string_view bucket_name) const {
   return {value != values_.end() ? value->second : FenceValue(), lineage_};
 }
 
-KeyCondition BucketFences::RequireAtMost(std::string_view bucket_name, uint64_t hash, FenceValue value) {
-  return {.key = MakeFenceKey(bucket_name, hash),
+KeyCondition BucketFences::RequireAtMost(std::string_view bucket_name, uint64_t hash, FenceValue value,
+                                         std::string_view name_prefix) {
+  return {.key = MakeFenceKey(name_prefix, bucket_name, hash),
           .kind = KeyCondition::Kind::kTagAtMost,
           .tag = FormatTag(value),
           .or_absent = true};
 }
 
 Task<FenceValue> BucketFences::ReadFence(std::string bucket_name, uint64_t hash) {
-  const std::optional<ObjectInfo> fence = co_await storage_.Head(MakeFenceKey(bucket_name, hash));
+  const std::optional<ObjectInfo> fence = co_await storage_.Head(MakeFenceKey(name_prefix_, bucket_name, hash));
   const FenceValue value = fence ? ParseTag(*fence) : FenceValue();
   FenceValue& known_value = values_[GetSlot(bucket_name)];
   known_value = std::max(known_value, value);
@@ -98,9 +97,9 @@ Task<BucketFences::PassResult> BucketFences::RunPass(const std::string& bucket_n
   const auto raise_group = [&](size_t index) -> Task<> {
     // After a split the write may have reached only the first child, so the others follow.
     for (uint64_t hash = first_hashes[index];;) {
-      const std::string key = MakeFenceKey(bucket_name, hash);
+      const std::string key = MakeFenceKey(name_prefix_, bucket_name, hash);
       Batch batch;
-      batch.conditions.push_back(RequireAtMost(bucket_name, hash, previous));
+      batch.conditions.push_back(RequireAtMost(bucket_name, hash, previous, name_prefix_));
       const WriteResult write = co_await storage_.PutBatch(key, Bytes(), metadata, std::move(batch));
       if (!write.version) {
         co_await ReadFence(bucket_name, hash);

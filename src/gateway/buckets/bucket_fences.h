@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "gateway/layout.h"
 #include "gateway/storage.h"
 
 namespace kaskade::gateway {
@@ -31,12 +32,15 @@ class BucketFences {
  public:
   static constexpr size_t kSlotCount = 1024;
 
-  explicit BucketFences(Storage& storage) : storage_(storage) {}
+  // Each `name_prefix` has its own fences.
+  explicit BucketFences(Storage& storage, std::string_view name_prefix = kFenceNamePrefix)
+      : storage_(storage), name_prefix_(name_prefix) {}
 
   static size_t GetSlot(std::string_view bucket_name);
   KnownFence GetKnown(std::string_view bucket_name) const;
   // Returns the condition, for a write of keys with `hash`, that the fence has not passed `value`.
-  static KeyCondition RequireAtMost(std::string_view bucket_name, uint64_t hash, FenceValue value);
+  static KeyCondition RequireAtMost(std::string_view bucket_name, uint64_t hash, FenceValue value,
+                                    std::string_view name_prefix = kFenceNamePrefix);
 
   // Each returns what it finds in the group of `hash`, and makes that known. The second sends no request.
   Task<FenceValue> ReadFence(std::string bucket_name, uint64_t hash);
@@ -52,6 +56,7 @@ class BucketFences {
   Task<PassResult> RunPass(const std::string& bucket_name);
 
   Storage& storage_;
+  const std::string_view name_prefix_;
   std::map<size_t, FenceValue> values_;  // By slot.
   uint64_t lineage_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "gateway/buckets/bucket_documents.h"
 #include "gateway/handlers.h"
 #include "gateway/lifecycle/lifecycle_configuration.h"
+#include "gateway/lifecycle/rule_permission.h"
 #include "gateway/responses.h"
 
 namespace kaskade::gateway {
@@ -19,6 +20,8 @@ Task<HttpResponse> WriteBucketDocument(Context& context, std::string_view name, 
   BucketDocument document(context.storage, bucket, name);
   co_await document.Write(std::move(text));
   context.configurations->RecordChange();
+  if (name == kLifecycleDocument)
+    co_await RulePermission::RevokeEarlierRevisions(context.storage, context.buckets, bucket.name);
   co_return MakeEmptyResponse(status);
 }
 

@@ -107,7 +107,7 @@ Task<> ReleaseParts(Storage& storage, const EndedUpload& upload) {
                  upload.object_key);
   }
   if (upload.stored && upload.stored->WasCompleted()) {
-    records.push_back(MakeResultRecord(keys, upload.stored->record.object));
+    records.push_back(MakeResultRecord(keys, upload.stored->record.GetObjectKey(), upload.stored->record.object));
   }
   if (is_proven) {  // Full disks admit a put that has a reclaim entry and any condition.
     common.conditions.push_back({.kind = KeyCondition::Kind::kPresent, .or_absent = true});

@@ -31,7 +31,7 @@ Task<bool> WriteRecords(Storage& storage, std::span<const SideRecord> records, c
 Task<bool> WriteConvertedObject(Storage& storage, const UploadKeys& keys, const Object& object, Batch batch) {
   const auto record = DecodeRecord<ObjectRecord>(object.info);
   batch.options.modified_unix_us = object.info.modified_unix_us;
-  batch.side_records.push_back(MakeResultRecord(keys, record));
+  batch.side_records.push_back(MakeResultRecord(keys, object.info.key, record));
   const Metadata metadata = AddReclaimEntry(EncodeMultipartObjectRecord(keys, record));
   const WriteResult result = co_await storage.PutBatch(object.info.key, object.data, metadata, std::move(batch));
   co_return result.version.has_value();

@@ -1,13 +1,12 @@
 #include "gateway/lifecycle/bucket_lifecycle.h"
 
-#include "base/instrumentation.h"
 #include "base/log.h"
 #include "gateway/buckets/bucket_documents.h"
 #include "gateway/lifecycle/lifecycle_configuration.h"
+#include "gateway/lifecycle/rule_permission.h"
 #include "gateway/multipart/garbage_collector.h"
 #include "gateway/objects/object_writer.h"
 #include "gateway/runtime/task_group.h"
-#include "gateway/runtime/wait_list.h"
 #include "gateway/versions/version_store.h"
 
 namespace kaskade::gateway {
@@ -72,8 +71,9 @@ class BucketLifecycle {
   Task<> ExpireCurrentVersion(uint32_t days, ObjectInfo object) {
     const std::string key = ParseObjectKey(object.key).second;
     if (IsPlaceholder(object) || !IsDue(&LifecycleRule::expiration_days, days, key, object)) co_return;
-    if (const bool is_current = co_await IsCurrent(); is_current)
-      co_await ExpireObject(storage_, buckets_, std::move(object));
+    // A rule that is gone must not move an object to its version `null` either.
+    if (const bool is_current = co_await permission_.IsCurrent(); is_current)
+      co_await ExpireObject(storage_, buckets_, permission_, std::move(object));
   }
 
   // Every version that is older than `successor` has been noncurrent since that was written.
@@ -83,40 +83,17 @@ class BucketLifecycle {
     const std::function<bool(const ObjectInfo&)> is_due = [&](const ObjectInfo& version) {
       return IsDue(&LifecycleRule::noncurrent_days, days, key, version);
     };
-    if (const bool is_current = co_await IsCurrent(); is_current)
-      co_await DeleteOlderVersions(storage_, keys, std::move(successor), is_due);
+    if (const bool is_current = co_await permission_.IsCurrent(); is_current)
+      co_await DeleteOlderVersions(storage_, permission_, keys, std::move(successor), is_due);
   }
 
   Task<> ExpireMarker(uint32_t /*days*/, ObjectInfo guard) {
     const VersionKeys keys(bucket_, VersionKeys::ParseName(guard.key).second);
-    if (const bool is_current = co_await IsCurrent(); is_current)
-      co_await DeleteExpiredMarker(storage_, keys, guard.version);
+    co_await DeleteExpiredMarker(storage_, permission_, keys, guard.version);
   }
 
   Task<> AbortUpload(uint32_t /*days*/, ObjectInfo open_upload) {
-    if (const bool is_current = co_await IsCurrent(); is_current)
-      co_await ExpireUpload(storage_, std::move(open_upload));
-  }
-
-  // Returns whether the bucket still has this revision. Concurrent actions share a read, and its failure.
-  Task<bool> IsCurrent() {
-    const TimePoint min_read_time = storage_.GetExecutor().ReadClock().now - (day_length_ / kSecondsPerDay);
-    while (read_time_ < min_read_time) {
-      if (is_reading_) {
-        co_await waiters_.Wait();
-        continue;
-      }
-      is_reading_ = true;
-      const TimePoint start_time = storage_.GetExecutor().ReadClock().now;
-      BucketDocument document(storage_, bucket_, kLifecycleDocument);
-      const std::optional<std::string> text = co_await RunWithTimeout(storage_, document.Read(), kReadTimeout);
-      is_current_ = text ? std::optional(text->starts_with(configuration_.revision)) : std::nullopt;
-      read_time_ = start_time;
-      is_reading_ = false;
-      waiters_.NotifyAll();
-    }
-    if (!is_current_) throw S3Error(kServiceUnavailable, "The lifecycle rules of '{}' cannot be read.", bucket_.name);
-    co_return *is_current_ || KASKADE_PLANTED_BUG("s3_expiry_ignores_removed_rule");
+    co_await ExpireUpload(storage_, std::move(open_upload), &permission_);
   }
 
   Storage& storage_;
@@ -124,10 +101,7 @@ class BucketLifecycle {
   const Bucket bucket_;
   const LifecycleConfiguration configuration_;
   const Duration day_length_;
-  std::optional<bool> is_current_;          // As of the latest read; nothing if that failed.
-  TimePoint read_time_ = TimePoint::min();  // When it began.
-  bool is_reading_ = false;
-  WaitList waiters_{storage_.GetExecutor()};
+  RulePermission permission_{storage_, buckets_, bucket_, configuration_.revision, day_length_ / kSecondsPerDay};
 };
 
 // Yields null if the bucket has no configuration.

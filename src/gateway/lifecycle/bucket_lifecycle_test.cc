@@ -4,6 +4,7 @@
 
 #include "gateway/buckets/bucket_documents.h"
 #include "gateway/lifecycle/lifecycle_configuration.h"
+#include "gateway/lifecycle/rule_permission.h"
 #include "support/gateway/fake_client.h"
 
 namespace kaskade::gateway {
@@ -52,6 +53,38 @@ TEST_F(BucketLifecycleTest, DeletesOnlyTheVersionThatTheCursorSaw) {
 TEST_F(BucketLifecycleTest, RuleThatWasRemovedDuringThePassDeletesNothing) {
   WriteDocument("");
   EXPECT_FALSE(RunAction(PutObject()));
+}
+
+TEST_F(BucketLifecycleTest, FenceRefusesTheDeleteOfAGatewayThatHasNotSeenTheChange) {
+  RulePermission permission(storage_, buckets_, bucket_, "0123456789abcdef", /*max_read_age=*/24h);
+  BucketCatalog other_buckets(storage_);
+  ASSERT_TRUE(client_.Run(permission.IsCurrent()));
+  client_.Run(RulePermission::RevokeEarlierRevisions(storage_, other_buckets, "clips"));
+  EXPECT_TRUE(client_.Run(permission.Delete(PutObject().key, Batch())).version);
+
+  WriteDocument("");
+  client_.Run(RulePermission::RevokeEarlierRevisions(storage_, other_buckets, "clips"));
+  const std::string key = PutObject().key;
+  EXPECT_FALSE(client_.Run(permission.Delete(key, Batch())).version);
+  EXPECT_TRUE(client_.objects.contains(key));
+}
+
+TEST_F(BucketLifecycleTest, WriteThatWaitsForItsGroupIsCancelledOnceTheRuleIsGone) {
+  RulePermission permission(storage_, buckets_, bucket_, "0123456789abcdef", /*max_read_age=*/1s);
+  BucketDocument document(storage_, bucket_, kLifecycleDocument);
+  WaitList outage(client_);
+  bool is_cancelled = false;
+  const BucketCatalog::WriteFunction write = [&](Batch /*batch*/) -> Task<WriteResult> {
+    co_await document.Write("");
+    try {
+      co_await outage.Wait();
+    } catch (const S3Error&) {
+      is_cancelled = true;
+    }
+    co_return WriteResult();
+  };
+  client_.Run(permission.Write(0, Batch(), write));
+  EXPECT_TRUE(is_cancelled);
 }
 
 TEST_F(BucketLifecycleTest, RuleThatCannotBeReadDeletesNothingAndIsNotForgotten) {

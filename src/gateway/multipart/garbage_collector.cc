@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/instrumentation.h"
+#include "gateway/lifecycle/rule_permission.h"
 #include "gateway/multipart/upload_records.h"
 #include "gateway/runtime/task_group.h"
 #include "map/retained_key.h"
@@ -114,9 +115,12 @@ Task<> CollectGarbage(Storage& storage, ObjectInfo garbage) {
   co_await storage.DeleteBatch(garbage.key, std::move(batch));
 }
 
-Task<> ExpireUpload(Storage& storage, ObjectInfo open_upload) {
-  const bool discarded = co_await DiscardUpload(storage, open_upload.key, open_upload.version);
-  if (discarded) co_await DeleteDiscardedParts(storage, UploadKeys::Parse(open_upload.key));
+Task<> ExpireUpload(Storage& storage, ObjectInfo open_upload, RulePermission* permission) {
+  const Batch batch = MakeUploadDiscard(open_upload.key, open_upload.version);
+  Task<WriteResult> discard =
+      permission != nullptr ? permission->Delete(open_upload.key, batch) : storage.DeleteBatch(open_upload.key, batch);
+  const WriteResult result = co_await discard;
+  if (result.version) co_await DeleteDiscardedParts(storage, UploadKeys::Parse(open_upload.key));
 }
 
 Task<> DeleteDiscardedParts(Storage& storage, UploadKeys keys) {

@@ -12,6 +12,8 @@
 
 namespace kaskade::gateway {
 
+class RulePermission;
+
 // The writes of an action for a typical upload: one for each part, and one for their records.
 inline constexpr size_t kUploadActionCost = 4;
 
@@ -23,8 +25,9 @@ std::vector<DelayedRule> MakeUploadRules(Storage& storage, Duration reader_grace
 // Requires: it is older than the reader grace period.
 Task<> CollectGarbage(Storage& storage, ObjectInfo garbage);
 
-// Aborts the upload of `open_upload`, a record at kOpenUploadPrefix, unless that has been written since.
-Task<> ExpireUpload(Storage& storage, ObjectInfo open_upload);
+// Aborts the upload of `open_upload`, a record at kOpenUploadPrefix, unless that has been written since. A lifecycle
+// rule passes its `permission`.
+Task<> ExpireUpload(Storage& storage, ObjectInfo open_upload, RulePermission* permission = nullptr);
 
 // Deletes the parts of an upload that has been discarded, and so has no readers. Attempts may still be writing their
 // data, so they are left to CollectGarbage.

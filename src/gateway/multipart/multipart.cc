@@ -91,7 +91,7 @@ Task<> MultipartStore::CheckStillOpen(const OpenUpload& upload) {
 Task<std::optional<CompletedObject>> MultipartStore::FindResult(const UploadTarget& target) {
   if (target.legacy_result) co_return CompletedObject{*target.legacy_result};
   const std::optional<ObjectInfo> info = co_await storage_.Head(target.keys.GetResultKey());
-  if (!info) co_return std::nullopt;
+  if (!info || IsResultOfOtherKey(*info, target.bucket.GetObjectKey(target.object_key))) co_return std::nullopt;
   const bool exists =
       co_await buckets_.ConfirmObject(target.bucket, target.keys.hash, legacy::IsUploadId(target.keys.id));
   if (!exists) ThrowNoSuchBucket(target.keys.bucket.name);
@@ -230,10 +230,11 @@ Task<std::optional<CompletedObject>> MultipartStore::AttemptCompletion(const Ope
   if (!KASKADE_PLANTED_BUG("s3_abort_races_completion")) {
     batch.conditions.push_back(RequireKeyVersion(upload.GetOpenKey(), upload.version));
   }
-  batch.side_records = {{upload.GetOpenKey(), /*is_delete=*/true}, MakeResultRecord(keys, object)};
+  const VersionKeys object_keys(keys.bucket, upload.object_key);
+  batch.side_records = {{upload.GetOpenKey(), /*is_delete=*/true},
+                        MakeResultRecord(keys, object_keys.GetObjectKey(), object)};
   if (upload.bucket.IsVersioned()) batch.side_records.back().metadata.try_emplace(kVersionIdName);
   if (!KASKADE_PLANTED_BUG("s3_unused_parts_stay")) batch.side_records.push_back(MakeUnusedPartsRecord(keys, manifest));
-  const VersionKeys object_keys(keys.bucket, upload.object_key);
   const Metadata metadata = EncodeMultipartObjectRecord(keys, object);
   const bool is_versioned = upload.bucket.IsVersioned();
   if (is_versioned) batch = object_keys.AddNewVersion(std::move(batch), metadata);
@@ -272,8 +273,9 @@ Task<CompletedObject> MultipartStore::Complete(const ObjectName& name, std::stri
 
 Task<> MultipartStore::Abort(const ObjectName& name, std::string upload_id) {
   const UploadTarget target = co_await FindTarget(name, std::move(upload_id));
-  const bool discarded = co_await DiscardUpload(storage_, target.GetOpenKey(), std::nullopt);
-  if (!discarded) co_await RefuseEndedUpload(target);
+  const std::string open_key = target.GetOpenKey();
+  const WriteResult result = co_await storage_.DeleteBatch(open_key, MakeUploadDiscard(open_key, std::nullopt));
+  if (!result.version) co_await RefuseEndedUpload(target);
   co_await RunOptionalTask(storage_, DeleteDiscardedParts(storage_, target.keys), kCleanupTimeout);
 }
 

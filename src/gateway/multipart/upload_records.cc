@@ -9,6 +9,8 @@ namespace {
 
 // Above the size of 10,000 parts with the longest checksum.
 constexpr ByteRange kManifestRange{0, uint64_t{2} << 20};
+// The metadata entry of a result with the native key of its object. Results of release 0.3.0 lack it.
+constexpr const char* kObjectKeyName = "s3.key";
 
 }  // namespace
 
@@ -36,10 +38,17 @@ SideRecord MakePartRecord(const UploadKeys& keys, const PartRecord& part) {
 
 std::optional<PartRecord> FindPartRecord(const ObjectInfo& info) { return FindRecord<PartRecord>(info, kRecordName); }
 
-SideRecord MakeResultRecord(const UploadKeys& keys, ObjectRecord object) {
+SideRecord MakeResultRecord(const UploadKeys& keys, std::string object_key, ObjectRecord object) {
   object.upload_id.clear();
   object.headers.clear();
-  return {.key = keys.GetResultKey(), .metadata = EncodeRecord(object)};
+  SideRecord result{.key = keys.GetResultKey(), .metadata = EncodeRecord(object)};
+  result.metadata[kObjectKeyName] = std::move(object_key);
+  return result;
+}
+
+bool IsResultOfOtherKey(const ObjectInfo& result, const std::string& object_key) {
+  const auto entry = result.metadata.find(kObjectKeyName);
+  return entry != result.metadata.end() && entry->second != object_key;
 }
 
 SideRecord MakeUnusedPartsRecord(const UploadKeys& keys, const Manifest& manifest) {
@@ -52,12 +61,11 @@ Metadata EncodeMultipartObjectRecord(const UploadKeys& keys, const ObjectRecord&
   return metadata;
 }
 
-Task<bool> DiscardUpload(Storage& storage, std::string open_key, std::optional<Version> version) {
+Batch MakeUploadDiscard(const std::string& open_key, std::optional<Version> version) {
   Batch batch;
   if (version) batch.conditions.push_back(RequireKeyVersion(open_key, version));
   batch.side_records.push_back({UploadKeys::Parse(open_key).GetGarbageKey()});
-  const WriteResult result = co_await storage.DeleteBatch(std::move(open_key), std::move(batch));
-  co_return result.version.has_value();
+  return batch;
 }
 
 bool RefersToUpload(const std::optional<ObjectInfo>& object, const std::string& upload_id) {

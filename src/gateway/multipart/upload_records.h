@@ -27,16 +27,18 @@ SideRecord MakeAttemptRecord(const UploadKeys& keys, const std::string& data_id)
 SideRecord MakePartRecord(const UploadKeys& keys, const PartRecord& part);
 // Returns the attempt or the part that `info` holds. An attempt has the number 0. A salvaged record yields nothing.
 std::optional<PartRecord> FindPartRecord(const ObjectInfo& info);
-// Returns the record that answers a repetition of the completion of `object`.
-SideRecord MakeResultRecord(const UploadKeys& keys, ObjectRecord object);
+// Returns the record that answers a repetition of the completion of `object`, whose native key is `object_key`.
+SideRecord MakeResultRecord(const UploadKeys& keys, std::string object_key, ObjectRecord object);
+// Whether `result`, a record at GetResultKey, is for another key with the hash of the native `object_key`.
+bool IsResultOfOtherKey(const ObjectInfo& result, const std::string& object_key);
 SideRecord MakeUnusedPartsRecord(const UploadKeys& keys, const Manifest& manifest);
 
 // Whichever write replaces or deletes an object with this metadata also makes its parts garbage.
 Metadata EncodeMultipartObjectRecord(const UploadKeys& keys, const ObjectRecord& object);
 
-// Ends the upload whose record is at `open_key`, and makes its parts garbage. Returns false if the record is absent, or
-// does not have `version`. It needs no free space.
-Task<bool> DiscardUpload(Storage& storage, std::string open_key, std::optional<Version> version);
+// Returns the batch for a delete of `open_key` that ends its upload, and makes the parts garbage. The delete fails if
+// the record is absent, or does not have `version`. It needs no free space.
+Batch MakeUploadDiscard(const std::string& open_key, std::optional<Version> version);
 
 // Whether `object` consists of the parts of `upload_id`. False if it has no record, although its payload may list them.
 bool RefersToUpload(const std::optional<ObjectInfo>& object, const std::string& upload_id);

@@ -43,6 +43,19 @@ KeyCondition MakeNativeCondition(const WriteCondition& condition, const std::opt
           .tag = matches_any_etag ? std::string(prefix) : MakeObjectTag(current->GetEtag(), prefix)};
 }
 
+// Throws unless `condition` holds. Returns the current object, or without a read nothing if `condition` is empty.
+Task<std::optional<StoredObject>> CheckCondition(Storage& storage, BucketCatalog& buckets, const Bucket& bucket,
+                                                 const std::string& key, const WriteCondition& condition) {
+  if (condition.IsEmpty()) co_return std::nullopt;
+  std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
+  if (condition.copied_version &&
+      condition.copied_version != std::pair(bucket.GetObjectKey(key), current ? current->version : Version())) {
+    ThrowConcurrentWrite();
+  }
+  condition.Check(current);
+  co_return current;
+}
+
 // The conditions that decide a WriteCondition without a read, by their index.
 enum TagCondition : uint8_t { kHasLayout, kIsTaggedOrAbsent, kHasRequiredPresence, kHasEtag };
 
@@ -165,20 +178,16 @@ Task<DeleteResult> DeleteNamedVersion(Storage& storage, BucketCatalog& buckets, 
 
 Task<Batch> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const Bucket& bucket, const std::string& key,
                               const WriteCondition& condition) {
-  if (bucket.IsVersioned()) {
+  // The move to the version `null` restarts the object's age, so a write that is refused must not cause it.
+  std::optional<StoredObject> current = co_await CheckCondition(storage, buckets, bucket, key, condition);
+  if (bucket.IsVersioned() && (condition.IsEmpty() || (current && !current->is_pointer))) {
     const VersionKeys keys(bucket, key);
     co_await PreserveNullVersion(storage, keys);
+    current = co_await CheckCondition(storage, buckets, bucket, key, condition);
   }
   Batch batch;
   batch.conditions.push_back(RequireLayout(bucket.IsVersioned()));
-  if (condition.IsEmpty()) co_return batch;
-  const std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
-  if (condition.copied_version &&
-      condition.copied_version != std::pair(bucket.GetObjectKey(key), current ? current->version : Version())) {
-    ThrowConcurrentWrite();
-  }
-  condition.Check(current);
-  batch.conditions.push_back(MakeNativeCondition(condition, current));
+  if (!condition.IsEmpty()) batch.conditions.push_back(MakeNativeCondition(condition, current));
   co_return batch;
 }
 
@@ -296,7 +305,12 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
   if (max_size > (condition.IsEmpty() ? ContentWriter::kBufferSize : kMaxUncheckedBodySize)) {
     bucket = co_await buckets.GetCurrentForObject(name);
     bucket = co_await buckets.WaitForVersioning(std::move(bucket));
-    co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
+    // The move to the version `null` makes a copy of an object onto itself start again, so it precedes the transfer.
+    if (condition.copied_version) {
+      co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
+    } else {
+      co_await CheckCondition(storage, buckets, bucket, name.key, condition);
+    }
   } else {
     bucket = co_await buckets.GetCached(name.bucket);
   }
@@ -346,7 +360,29 @@ Task<DeleteResult> DeleteObject(Storage& storage, BucketCatalog& buckets, const 
   co_return committed.bucket.IsVersioned() ? DeleteResult{committed.version, true} : DeleteResult();
 }
 
-Task<> ExpireObject(Storage& storage, BucketCatalog& buckets, ObjectInfo object) {
+Task<DeleteResult> DeleteVersionOfUnversionedBucket(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                                    const WriteCondition& condition) {
+  const auto require_unversioned = [](const Bucket& bucket) {
+    if (bucket.IsVersioned())
+      throw S3Error(kAccessDenied, "The delete of a version needs an access key for all buckets.");
+  };
+  const Bucket current = co_await buckets.GetCurrent(name.bucket);
+  require_unversioned(current);
+  if (name.version_id != kNullVersionId) {  // The bucket has no other version.
+    condition.Check(std::nullopt);
+    co_return DeleteResult{name.version_id};
+  }
+  // The fence refuses the delete once versioning is enabled.
+  const ObjectWriteFunction delete_key = [&](const Bucket& bucket, Batch batch) {
+    require_unversioned(bucket);
+    return WriteDeletion(storage, bucket, name.key, std::move(batch));
+  };
+  co_await CommitWrite(storage, buckets, name, condition, BucketCatalog::WriteKind::kDelete, /*is_repeatable=*/true,
+                       delete_key);
+  co_return DeleteResult{name.version_id};
+}
+
+Task<> ExpireObject(Storage& storage, BucketCatalog& buckets, RulePermission& permission, ObjectInfo object) {
   const std::pair<BucketIdentity, std::string> name = ParseObjectKey(object.key);
   for (int attempt = 0;; ++attempt) {
     co_await storage.WaitBeforeAttempt(attempt);
@@ -364,8 +400,11 @@ Task<> ExpireObject(Storage& storage, BucketCatalog& buckets, ObjectInfo object)
     }
     Batch batch;
     if (!KASKADE_PLANTED_BUG("s3_expiry_ignores_version")) batch.conditions.push_back(RequireKeyVersion("", version));
+    const BucketCatalog::WriteFunction delete_key = [&](Batch permitted_batch) {
+      return WriteDeletion(storage, bucket, name.second, std::move(permitted_batch));
+    };
     const BucketCatalog::WriteFunction write = [&](Batch fenced_batch) {
-      return WriteDeletion(storage, bucket, name.second, std::move(fenced_batch));
+      return permission.Write(GetKeyHash(object.key), std::move(fenced_batch), delete_key);
     };
     const std::optional<WriteResult> result = co_await buckets.WriteBehindFence(
         bucket, GetWriteKind(bucket, BucketCatalog::WriteKind::kDelete), object.key, std::move(batch), write);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "gateway/buckets/bucket_catalog.h"
+#include "gateway/lifecycle/rule_permission.h"
 #include "gateway/objects/content_hasher.h"
 #include "gateway/objects/object_reader.h"
 #include "gateway/objects/put_sequencer.h"
@@ -107,7 +108,12 @@ struct DeleteResult {
 Task<DeleteResult> DeleteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
                                 const WriteCondition& condition);
 
+// DeleteObject with a version ID, for an access key that cannot destroy what versioning keeps. Throws AccessDenied
+// unless the bucket is unversioned when the delete applies.
+Task<DeleteResult> DeleteVersionOfUnversionedBucket(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                                    const WriteCondition& condition);
+
 // Like DeleteObject, but does nothing if `object`, a record at kObjectPrefix, has been replaced.
-Task<> ExpireObject(Storage& storage, BucketCatalog& buckets, ObjectInfo object);
+Task<> ExpireObject(Storage& storage, BucketCatalog& buckets, RulePermission& permission, ObjectInfo object);
 
 }  // namespace kaskade::gateway

@@ -29,12 +29,9 @@ WriteCondition ParseDeleteCondition(std::optional<std::string_view> etag, std::o
 
 // A key with scopes cannot destroy what versioning keeps.
 Task<DeleteResult> DeleteAuthorizedObject(Context& context, const ObjectName& name, const WriteCondition& condition) {
-  if (name.version_id && !context.credential->IsUnlimited()) {
-    const Bucket bucket = co_await context.buckets.GetCurrent(name.bucket);
-    if (bucket.IsVersioned())
-      throw S3Error(kAccessDenied, "The delete of a version needs an access key for all buckets.");
-  }
-  co_return co_await DeleteObject(context.storage, context.buckets, name, condition);
+  if (name.version_id && !context.credential->IsUnlimited())
+    return DeleteVersionOfUnversionedBucket(context.storage, context.buckets, name, condition);
+  return DeleteObject(context.storage, context.buckets, name, condition);
 }
 
 // `fields` are the children of an <Object> of DeleteObjects.

@@ -1,7 +1,9 @@
 #include "gateway/versions/version_store.h"
 
 #include "base/instrumentation.h"
+#include "base/log.h"
 #include "gateway/legacy/open_upload_converter.h"
+#include "gateway/multipart/upload_keys.h"
 #include "gateway/runtime/task_group.h"
 
 namespace kaskade::gateway {
@@ -59,6 +61,43 @@ Batch MakeCurrentDelete(const VersionKeys& keys, const KeyState& state, const Ob
   batch.side_records.push_back(next != nullptr && !promotes_marker ? keys.MakePointer(*next)
                                                                    : SideRecord{keys.GetObjectKey(), true});
   return batch;
+}
+
+// Throws InternalError if bytes of `version` are lost. Returns false if it has been deleted.
+Task<bool> VerifyVersion(Storage& storage, const ObjectInfo& version) {
+  const auto record = DecodeRecord<ObjectRecord>(version);
+  std::string encoded_manifest;
+  const std::function<void(const Bytes&)> consume = [&](const Bytes& chunk) {
+    if (record.part_count != 0) encoded_manifest += chunk.view();
+  };
+  // Rule O: a put that was never acknowledged may have lost any range of its payload.
+  const bool exists = co_await storage.ReadPayload(version, consume);
+  if (!exists || record.part_count == 0) co_return exists;
+  // Each part was acknowledged before the completion, but may have been lost with its group.
+  const Manifest manifest = DecodeManifest(Bytes::FromString(std::move(encoded_manifest)));
+  const BucketIdentity bucket = VersionKeys::ParseName(version.key).first;
+  const auto read_part = [&](size_t index) -> Task<> {
+    const ByteRange first_byte{0, 1};
+    const std::optional<Object> data =
+        co_await storage.Get(GetPartDataKey(bucket, record.upload_id, manifest[index].data_id), first_byte);
+    if (!data) throw S3Error(kInternalError, "The bytes of part {} are absent.", manifest[index].number);
+  };
+  co_await RunConcurrently(storage.GetExecutor(), manifest.size(), read_part);
+  co_return true;
+}
+
+// Throws if that cannot be told now, because a group or a holder of the bytes is unavailable.
+Task<bool> IsReadable(Storage& storage, const ObjectInfo& version) {
+  if (IsDeleteMarker(version)) co_return true;
+  try {
+    co_return co_await VerifyVersion(storage, version);
+  } catch (const S3Error& error) {
+    if (error.code() != kInternalError) throw;
+    const auto [bucket, key] = VersionKeys::ParseName(version.key);
+    spdlog::warn("the version {} of s3://{}/{} cannot be read, so older versions do not expire behind it: {}",
+                 FormatVersionId(ParseKeyVersion(version.key)), bucket.name, EscapeText(key), EscapeText(error.what()));
+    co_return false;
+  }
 }
 
 }  // namespace
@@ -145,24 +184,30 @@ Task<bool> DeleteVersion(Storage& storage, const VersionKeys& keys, Version vers
   }
 }
 
-Task<> DeleteOlderVersions(Storage& storage, const VersionKeys& keys, ObjectInfo successor,
+Task<> DeleteOlderVersions(Storage& storage, RulePermission& permission, const VersionKeys& keys, ObjectInfo successor,
                            const std::function<bool(const ObjectInfo&)>& is_due) {
+  bool is_successor_readable = false;
   for (Version cursor = ParseKeyVersion(successor.key); cursor != kNullVersionId;) {
     const std::vector<ObjectInfo> versions = co_await ListKeyVersions(storage, keys, kExpiryPageSize, cursor);
+    if (!is_successor_readable && std::ranges::any_of(versions, is_due)) {
+      is_successor_readable = co_await IsReadable(storage, successor);
+      if (!is_successor_readable) co_return;
+    }
     const auto delete_version = [&](size_t index) -> Task<> {
       if (!is_due(versions[index])) co_return;
-      co_await storage.DeleteBatch(versions[index].key, MakeNoncurrentDelete(keys, successor));
+      co_await permission.Delete(versions[index].key, MakeNoncurrentDelete(keys, successor));
     };
     co_await RunConcurrently(storage.GetExecutor(), versions.size(), delete_version);
     cursor = versions.size() < kExpiryPageSize ? kNullVersionId : ParseKeyVersion(versions.back().key);
   }
 }
 
-Task<> DeleteExpiredMarker(Storage& storage, const VersionKeys& keys, Version guard_version) {
+Task<> DeleteExpiredMarker(Storage& storage, RulePermission& permission, const VersionKeys& keys,
+                           Version guard_version) {
   const std::vector<ObjectInfo> newest = co_await ListKeyVersions(storage, keys, 2);
   if (newest.size() != 1 || !IsDeleteMarker(newest.front())) co_return;
   const KeyState state{.marker_guard = ObjectInfo{.version = guard_version}};
-  co_await storage.DeleteBatch(newest.front().key, MakeCurrentDelete(keys, state, nullptr));
+  co_await permission.Delete(newest.front().key, MakeCurrentDelete(keys, state, nullptr));
 }
 
 }  // namespace kaskade::gateway

@@ -122,15 +122,7 @@ Task<gateway::DelayedRules> GatewayProcess::LoadRules() {
   if (day_length == Duration::zero()) {
     co_return gateway::DelayedRules{MakeUploadRules(storage_, options.reader_grace_period, options.upload_lifetime)};
   }
-  gateway::DelayedRules rules = co_await LoadDelayedRules(storage_, buckets_, options, day_length);
-  for (gateway::DelayedRule& rule : rules.rules) {
-    rule.action = [this, action = std::move(rule.action)](ObjectInfo info) {
-      Task<> task = action(std::move(info));
-      task.SetScope(action_scope_.get());
-      return task;
-    };
-  }
-  co_return rules;
+  co_return co_await LoadDelayedRules(storage_, buckets_, options, day_length);
 }
 
 bool IsSentToReleasedGateways(const Request& request) {
@@ -226,13 +218,19 @@ void GatewayProcess::StartWrite(ClusterModel::Write write, Callback<Result<Versi
   if (environment_.DrawFault(environment_.scenario.crash_probability)) Crash();
 }
 
+// A write that names no rule fence counts as that of a request, so the checks find an action that omits it.
+bool IsExpiry(const Batch& batch) {
+  const std::string prefix = fmt::format("{}{}", kGroupLocalKeyPrefix, gateway::kRuleFenceNamePrefix);
+  return std::ranges::any_of(batch.conditions, [&](const KeyCondition& item) { return item.key.starts_with(prefix); });
+}
+
 void GatewayProcess::Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) {
-  const bool is_expiry = CancellationScope::GetActive() == action_scope_;
+  const bool is_expiry = IsExpiry(options.batch);
   StartWrite({std::move(key), std::move(data), std::move(options), is_expiry}, std::move(done));
 }
 
 void GatewayProcess::Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) {
-  const bool is_expiry = CancellationScope::GetActive() == action_scope_;
+  const bool is_expiry = IsExpiry(batch);
   StartWrite({std::move(key), std::nullopt, {.condition = condition, .batch = std::move(batch)}, is_expiry},
              std::move(done));
 }

@@ -74,7 +74,6 @@ class GatewayProcess final : public Client, public gateway::Executor, public Fee
   gateway::S3Service service_;
   gateway::Storage storage_;
   gateway::BucketCatalog buckets_{storage_};
-  const std::shared_ptr<gateway::RequestScope> action_scope_ = std::make_shared<gateway::RequestScope>();
   gateway::BucketSweeper sweeper_;
   gateway::legacy::ConversionPass conversion_;
   gateway::DelayedCursors cursors_;
