@@ -50,6 +50,7 @@ class JournaledStore final : public DiskStore {
                              &context_.compactor, &context_.blob_readers, &context_.readers}) {
       pool->Stop();
     }
+    scrubber_.FinishSaves();
     blobs_.SuspendStagedBlobs();
   }
 

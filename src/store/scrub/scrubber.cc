@@ -36,6 +36,11 @@ uint64_t ComputeStepBytes(const DiskStoreOptions& options, uint64_t total_bytes)
   return kStepUnitBytes * static_cast<uint64_t>(std::clamp<double>(unit_count, 1, kMaxStepUnitCount));
 }
 
+void WriteCursor(StoreContext& context, std::string_view block) {
+  const auto file = context.file_system.CreateFile(context.layout.scrub_cursor());
+  if (file.ok()) std::ignore = context.file_system.WriteBytes(**file, 0, block);
+}
+
 }  // namespace
 
 Duration ComputeScrubStepInterval(const DiskStoreOptions& options, uint64_t total_bytes, bool follows_damage,
@@ -144,13 +149,20 @@ void Scrubber::LoadCursor() {
 
 // An idle store writes no checkpoint. If this write fails, a start only repeats a part of the pass.
 void Scrubber::SaveCursor() {
-  StoreContext& context = state_.context;
-  const std::string content = Encode(state_.scrub_cursor) + Encode(coverage_);
-  const size_t block_size = ((content.size() + sizeof(uint32_t)) / kCursorFileBytes + 1) * kCursorFileBytes;
-  context.maintenance.Submit([&context, block = SealBlock(content, block_size)] {
-    const auto file = context.file_system.CreateFile(context.layout.scrub_cursor());
-    if (file.ok()) std::ignore = context.file_system.WriteBytes(**file, 0, block);
+  ++queued_save_count_;
+  state_.context.maintenance.Submit([this, block = EncodeCursor()] {
+    WriteCursor(state_.context, block);
+    --queued_save_count_;
   });
+}
+
+void Scrubber::FinishSaves() {
+  if (queued_save_count_ != 0) WriteCursor(state_.context, EncodeCursor());
+}
+
+std::string Scrubber::EncodeCursor() const {
+  const std::string content = Encode(state_.scrub_cursor) + Encode(coverage_);
+  return SealBlock(content, ((content.size() + sizeof(uint32_t)) / kCursorFileBytes + 1) * kCursorFileBytes);
 }
 
 void Scrubber::RecordSuspectTails() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "store/blob/blob_store.h"
@@ -27,6 +28,8 @@ class Scrubber {
 
   // Continues where the previous process stopped. Call it before the first Poll.
   void LoadCursor();
+  // Writes the cursor if the stop of the maintenance pool has dropped a write of it. Call it after that stop.
+  void FinishSaves();
   // Starts the next step if it is due. Returns the next deadline.
   TimePoint Poll(TimePoint now);
   // Call it after the fork of `parent`, which had `parent_instance`.
@@ -38,6 +41,7 @@ class Scrubber {
 
  private:
   void SaveCursor();
+  std::string EncodeCursor() const;
   void RecordSuspectTails();
   // Returns true once, when the last of `suspect_tails_` is applied or dropped.
   bool HaveSuspectTailsBeenApplied();
@@ -59,6 +63,7 @@ class Scrubber {
   ScrubCoverage coverage_;
   ScrubProgress totals_;
   bool running_ = false;
+  std::atomic<size_t> queued_save_count_ = 0;
   size_t pending_suspect_count_ = 0;
   // Those that the pass has still to read, the next one last. Later ones hold no payload that it must verify, since
   // garbage collection verifies what it copies.
