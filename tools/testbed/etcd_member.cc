@@ -40,6 +40,13 @@ Result<bool> HasHadQuorum(const std::string& peer_url) {
   return body.find("not_decided") == std::string::npos;
 }
 
+// Returns whether the member at `endpoint` answers that it does not lead.
+bool IsFollower(const std::string& endpoint) {
+  EtcdCluster peer{.config = {.endpoints = {endpoint}}};
+  const Result<json> status = EtcdClient(peer, {}).Call("maintenance/status", json::object(), kRead);
+  return status.ok() && status->value("leader", json()) != status->value("/header/member_id"_json_pointer, json());
+}
+
 // Returns whether etcd lists an unstarted member with `peer_url`. Otherwise it makes the next change towards that.
 bool AdvanceReplacement(EtcdClient& client, const std::string& peer_url) {
   const Result<json> list = client.Call("cluster/member/list", json::object(), kRead);
@@ -85,7 +92,11 @@ bool PrepareEtcdRejoin(const ClusterLayout& layout, Component member) {
       return has_had_quorum.ok() && (*has_had_quorum || ReadSystemClock().now >= replay_deadline);
     });
   }
-  if (2 * endpoints.size() < kLocalMonitorCount) return !endpoints.empty();
+  if (2 * endpoints.size() < kLocalMonitorCount) {
+    // A leader outlasts its quorum by an election timeout. Its heartbeat would commit entries that `member` lacks.
+    retry_until([&] { return std::ranges::all_of(endpoints, IsFollower); });
+    return !endpoints.empty();
+  }
   // Each must know the new ID, since the member asks any one.
   for (const std::string& endpoint : endpoints) {
     EtcdCluster peer{.config = {.endpoints = {endpoint}}};
