@@ -21,6 +21,7 @@ constexpr Duration kRetryInterval = 100ms;
 // A group reports that it waits only once its primary has the reports of the other voters.
 constexpr Duration kPeeringTimeout = 1s;
 constexpr Duration kFreshReportTimeout = 5s;  // They take several round trips.
+constexpr Duration kFailoverTimeout = 10s;
 constexpr const char* kConfirmation = "trust disks";
 constexpr const char* kNoWaitsMessage = "no group waits for a proof of an intact disk";
 constexpr const char* kAssumptions =
@@ -36,6 +37,7 @@ struct TrustOptions {
 // What the leading monitor knows of the groups that wait.
 struct Waits {
   bool IsEmpty() const { return groups.empty(); }
+  bool HasOnlyOtherOutages() const { return IsEmpty() && unavailable_group_count != 0; }
 
   std::set<NodeId> awaited_nodes;  // Rule O
   std::vector<GroupId> groups;
@@ -69,6 +71,15 @@ Result<Waits> FetchWaits(const AdminSession& session) {
     if (!waits.ok() || reported.ok()) return waits;
     // The groups of the nodes that did report are still released.
     if (ReadSystemClock().now >= deadline) return waits->IsEmpty() ? Result<Waits>(reported) : waits;
+  }
+}
+
+// Groups also count as unavailable while their primary or the leading monitor changes, and until they report a wait.
+Result<Waits> FetchWaitsAfterFailovers(const AdminSession& session) {
+  const TimePoint deadline = ReadSystemClock().now + std::min(session.timeout, kFailoverTimeout);
+  while (true) {
+    Result<Waits> waits = FetchWaits(session);
+    if (!waits.ok() || !waits->HasOnlyOtherOutages() || ReadSystemClock().now >= deadline) return waits;
   }
 }
 
@@ -140,11 +151,11 @@ Status TrustDisks(const AdminSession& session, const TrustOptions& options) {
     if (!options.is_confirmed) KASKADE_RETURN_IF_ERROR(AskForConfirmation(kConfirmation));
     KASKADE_RETURN_IF_ERROR(CommitQuorumOverride(session, **plan).status());
   }
-  const Result<Waits> waits = FetchWaits(session);
+  const Result<Waits> waits = FetchWaitsAfterFailovers(session);
   KASKADE_RETURN_IF_ERROR(waits.status());
   json result = {
       {"missing_witnesses", missing_witnesses}, {"awaited_nodes", waits->awaited_nodes}, {"groups", waits->groups}};
-  if (!options.is_dry_run && waits->IsEmpty() && waits->unavailable_group_count != 0) {
+  if (!options.is_dry_run && waits->HasOnlyOtherOutages()) {
     return MakeError(StatusCode::kUnavailable, "{} groups are unavailable, but {}; see `kaskade status`",
                      waits->unavailable_group_count, kNoWaitsMessage);
   }

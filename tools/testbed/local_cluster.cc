@@ -204,10 +204,14 @@ Status PrepareCluster(const fs::path& directory, const ClusterOptions& options, 
   return layout.has_gateway ? WriteGatewayFiles(layout) : Status();
 }
 
-Status CheckServing(const ClusterLayout& layout, AdminClient& admin) {
-  const Result<ClusterHealth> health = admin.GetHealth(3s);  // The reply takes up to 6 round trips.
+Status CheckServing(const ClusterLayout& layout, const Config& config, AdminClient& admin) {
+  // A reply takes up to 12 round trips if it waits for an earlier request's probe of etcd.
+  const Duration travel_time =
+      std::chrono::microseconds(config.injection ? config.injection->network_delay_us : 0) * 24;
+  const Result<ClusterHealth> health = admin.GetHealth(3s + travel_time);
   if (!health.ok()) return health.status().AddContext("no monitor leads");
-  if (health->up_node_count >= layout.node_count && health->IsServing()) return admin.WaitUntilServing(5s);
+  if (health->up_node_count >= layout.node_count && health->IsServing())
+    return admin.WaitUntilServing(5s + 3 * travel_time);
   return MakeError(StatusCode::kUnavailable, "{} of {} nodes are up, and {} of {} groups serve", health->up_node_count,
                    layout.node_count, health->serving_group_count, health->group_count);
 }
@@ -236,7 +240,7 @@ Status LaunchProcesses(const ClusterLayout& layout, const Config& config, std::v
   const auto admin = AdminClient::Create(config);
   if (!admin.ok()) return admin.status();
   KASKADE_RETURN_IF_ERROR(
-      WaitWhileRunning(layout, started, kStartTimeout, [&] { return CheckServing(layout, **admin); }));
+      WaitWhileRunning(layout, started, kStartTimeout, [&] { return CheckServing(layout, config, **admin); }));
   for (const Component::Kind kind : {kIndex, kGateway}) {
     const size_t first_index = started.size();
     KASKADE_RETURN_IF_ERROR(StartComponents(layout, ListComponents(layout, kind), started));

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <optional>
+
 #include "replication/replica.h"
 
 namespace kaskade {
@@ -11,8 +14,16 @@ class Fence {
   // Has no effect if `replica` has an entry of its term, since its group may then be serving.
   void Start(const Replica& replica) {
     if (GetTerm(replica.log.last()) >= replica.row().term || KASKADE_PLANTED_BUG("release_without_fence")) return;
+    // Without a new entry, the previous fence has ended before its release. A fixed timeout would let every attempt
+    // fail where a commit of the monitors takes longer.
+    if (!IsActive(replica)) {
+      timeout_sweep_count_ = fenced_position_ == replica.log.last()
+                                 ? std::min(2 * timeout_sweep_count_, kMaxTimeoutSweepCount)
+                                 : kMinTimeoutSweepCount;
+    }
+    fenced_position_ = replica.log.last();
     row_version_ = RoundDownToEpoch(replica.row().version);
-    deadline_ = replica.now() + kTimeoutSweepCount * replica.options().sweep_interval;
+    deadline_ = replica.now() + timeout_sweep_count_ * replica.options().sweep_interval;
   }
 
   bool IsActive(const Replica& replica) const { return row_version_ == RoundDownToEpoch(replica.row().version); }
@@ -24,8 +35,11 @@ class Fence {
   }
 
  private:
-  static constexpr int kTimeoutSweepCount = 3;
+  static constexpr int kMinTimeoutSweepCount = 3;
+  static constexpr int kMaxTimeoutSweepCount = 24;
 
+  int timeout_sweep_count_ = kMinTimeoutSweepCount;
+  std::optional<LogPosition> fenced_position_;  // The end of the log at the latest fence.
   Epoch row_version_ = UINT64_MAX;
   TimePoint deadline_;
 };

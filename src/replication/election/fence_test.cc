@@ -65,6 +65,20 @@ TEST_F(FenceTest, EndsWithANewTermIfTheCommandFails) {
   Put(cluster_, "key", "new");
 }
 
+TEST_F(FenceTest, RepetitionAfterATimeoutLastsTwiceAsLong) {
+  FenceVoters();
+  cluster_.RunFor(5s);
+  cluster_.ReleaseMaps(1);
+  cluster_.Appoint(0);
+  cluster_.RunFor(20ms);
+  FenceVoters();
+  const size_t request_count = cluster_.GetTermRequests().size();
+  cluster_.RunFor(5900ms);
+  EXPECT_EQ(cluster_.GetTermRequests().size(), request_count);
+  cluster_.RunFor(2s);
+  EXPECT_GT(cluster_.GetTermRequests().size(), request_count);
+}
+
 TEST_F(FenceTest, SparesAGroupThatServes) {
   cluster_.Heal();
   cluster_.RunFor(2s);
