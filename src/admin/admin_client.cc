@@ -24,6 +24,8 @@ constexpr Duration kResendInterval = 200ms;
 constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kProbeTimeout = 6s;        // Longer than the limit of a handshake.
 constexpr Duration kOtherLeaderTimeout = 1s;  // After a provisional reply.
+// After one from a minority of the monitors, if this client is connected to one of the others.
+constexpr Duration kMajorityLeaderTimeout = 5s;
 constexpr Duration kSubscriptionInterval = 5s;
 constexpr Duration kHealthPollInterval = 50ms;
 constexpr Duration kHealthPollIntervalPerGroup = 1us;  // The monitor visits every group for each poll.
@@ -64,11 +66,24 @@ AdminRequest MakeRequest(uint64_t tag, nlohmann::json request) {
 
 bool IsProvisional(const Result<nlohmann::json>& reply) { return reply.ok() && reply->contains(kProvisionalField); }
 
+// Returns the indexes of the monitors that the sender of `reply` does not hear, if it is provisional.
+nlohmann::json ListUnheardMonitors(const Result<nlohmann::json>& reply) {
+  const bool has_list = IsProvisional(reply) && reply->at(kProvisionalField).is_array();
+  return has_list ? reply->at(kProvisionalField) : nlohmann::json::array();
+}
+
 // Whether `reply` says more than `previous`, which another monitor or an earlier attempt has given.
 bool Supersedes(const Result<nlohmann::json>& reply, const Result<nlohmann::json>& previous) {
   return previous.code() == StatusCode::kUnavailable ||
-         (IsProvisional(previous) && reply.code() != StatusCode::kUnavailable);
+         (IsProvisional(previous) && reply.code() != StatusCode::kUnavailable &&
+          ListUnheardMonitors(reply).size() <= ListUnheardMonitors(previous).size());
 }
+
+// The state of a connection at the latest reply of any monitor. A standby itself sends nothing.
+struct MonitorLink {
+  bool is_connected = false;
+  uint64_t answered_tag = 0;  // The highest of a request for which the monitor has sent a result.
+};
 
 // The replies so far, by tag and node.
 template <typename Reply>
@@ -186,15 +201,31 @@ class AdminClientImpl final : public AdminClient, private Actor {
     const auto is_final = [&] {
       return (reply && reply->code() != StatusCode::kUnavailable && !IsProvisional(*reply)) || IsDenied();
     };
+    std::optional<TimePoint> provisional_time;
+    const auto get_deadline = [&] {
+      if (!reply || !IsProvisional(*reply)) return deadline;
+      if (!provisional_time) provisional_time = ReadSystemClock().now;
+      const Duration timeout = MayMajorityAnswer(*reply, message.tag) ? kMajorityLeaderTimeout : kOtherLeaderTimeout;
+      return std::min(deadline, *provisional_time + timeout);
+    };
     do {
-      if (reply && IsProvisional(*reply)) deadline = std::min(deadline, ReadSystemClock().now + kOtherLeaderTimeout);
       loop_->Post([this, monitors, message] { transport_->Multicast(monitors, message); });
-    } while (!WaitForResend(lock, deadline, is_final));
+    } while (!WaitForResend(lock, get_deadline(), is_final));
     auto last_reply = std::move(admin_replies_.extract(message.tag).mapped());
     if (!last_reply) return MakeTimeoutError("no monitor answers");
     if (last_reply->code() == StatusCode::kUnavailable) return MakeTimeoutError(last_reply->status().message());
     if (last_reply->ok()) (*last_reply)->erase(kProvisionalField);
     return *std::move(last_reply);
+  }
+
+  // Whether `reply` is from a minority of the monitors, and one of the others runs but has not answered request `tag`.
+  bool MayMajorityAnswer(const Result<nlohmann::json>& reply, uint64_t tag) const {
+    const nlohmann::json unheard_indexes = ListUnheardMonitors(reply);
+    return 2 * unheard_indexes.size() > monitors_.size() && std::ranges::any_of(monitors_, [&](PeerId monitor) {
+             const MonitorLink& link = monitor_links_[monitor.id];
+             return link.is_connected && link.answered_tag < tag &&
+                    std::count(unheard_indexes.begin(), unheard_indexes.end(), monitor.id) != 0;
+           });
   }
 
   // Sends `request` in attempts (see AdminService), each to a monitor that has just answered as the leader.
@@ -362,6 +393,11 @@ class AdminClientImpl final : public AdminClient, private Actor {
     if (const auto* reply = std::get_if<AdminReply>(&message)) {
       const auto call = admin_replies_.find(reply->tag);
       Result<nlohmann::json> result = ParseReply(*reply);
+      for (const PeerId monitor : monitors_) {
+        MonitorLink& link = monitor_links_[monitor.id];
+        link.is_connected = transport_->IsConnected(monitor);
+        if (monitor == sender && result.ok()) link.answered_tag = std::max(link.answered_tag, reply->tag);
+      }
       if (call != admin_replies_.end() && (!call->second || Supersedes(result, *call->second))) {
         call->second = std::move(result);
       }
@@ -434,6 +470,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   std::condition_variable changed_;
   ClusterMap map_;
   std::map<PeerId, Status> connections_;  // Ok after a message from the peer, or the cause of a later disconnect.
+  std::vector<MonitorLink> monitor_links_{monitors_.size()};
   uint64_t last_tag_ = 0;
   std::map<uint64_t, std::optional<Result<nlohmann::json>>> admin_replies_;
   std::tuple<NodeCalls<InspectReply>, NodeCalls<QuarantineReply>, NodeCalls<IndexStatusReply>> node_calls_;

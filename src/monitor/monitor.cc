@@ -86,7 +86,7 @@ class MonitorImpl final : public Monitor {
   TimePoint Poll() override {
     arbiter_->SetDeferring(leadership_.MayOtherMonitorLead());
     TimePoint deadline = probe_.Poll();
-    admin_.RunWaitingRequests();
+    admin_.RunWaitingRequests(is_elected_);
     deadline = std::min({deadline, log_.Poll(), arbiter_->Poll()});
     if (log_.IsLoaded() && !is_started_) Start();
     // The saved sequences of incarnations that an older map lacks would be ignored, and overwritten.

@@ -7,6 +7,7 @@
 namespace kaskade {
 
 // Marks the reply of a monitor that lacks etcd or some nodes, and does not hear another monitor, which may lead too.
+// Its value lists the indexes of the monitors that it does not hear, or is `true`, which names none.
 inline constexpr const char* kProvisionalField = "is_provisional";
 // In a request: the user and the command line of the sending process, as it states them.
 inline constexpr const char* kCallerField = "caller";

@@ -29,6 +29,14 @@ std::vector<NodeId> GetNodeList(const json& request, const char* field) {
   return request.value(field, std::vector<NodeId>());
 }
 
+std::vector<uint32_t> ListUnheardMonitors(const ClusterView& view) {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < view.options.monitor_count; ++index) {
+    if (!view.leadership.IsAlive(index)) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 json ParseRequest(const std::string& request) {
   return json::parse(request, [](int depth, json::parse_event_t, json&) { return depth < int{kMaxRequestDepth}; });
 }
@@ -74,7 +82,7 @@ void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, boo
   waiting_requests_.push_back(std::move(pending));
 }
 
-void AdminService::RunWaitingRequests() {
+void AdminService::RunWaitingRequests(bool is_leader) {
   if (waiting_requests_.empty() && changes_.empty()) return;
   const MapStoreHealth store = AssessMapStore(view_);
   // A queued change waits for no quorum, so that its repetition learns the cause.
@@ -83,7 +91,7 @@ void AdminService::RunWaitingRequests() {
   };
   RefuseRequests(has_ended,
                  store.state == MapStoreState::kOk ? "the monitor has not started the change in time" : store.cause);
-  while (!waiting_requests_.empty() && view_.probe.HasFinished(waiting_requests_.front().probe_round)) {
+  while (is_leader && !waiting_requests_.empty() && view_.probe.HasFinished(waiting_requests_.front().probe_round)) {
     RunRequest(waiting_requests_.front());
     waiting_requests_.pop_front();
   }
@@ -95,7 +103,8 @@ void AdminService::SubmitChange(Change change) {
 }
 
 void AdminService::DropRequests() {
-  RefuseRequests([](const PendingRequest&) { return true; }, "the monitor no longer leads");
+  RefuseRequests([](const PendingRequest& pending) { return pending.is_attempt || pending.change || pending.query; },
+                 "the monitor no longer leads");
 }
 
 void AdminService::RefuseRequests(const std::function<bool(const PendingRequest&)>& predicate,
@@ -140,7 +149,7 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
   }
   if (const Status status = ValidateNodes(request); !status.ok()) return SendReply(caller, status);
   const auto send_report = [&](json report) {
-    if (MayBeIsolated(view_)) report[kProvisionalField] = true;
+    if (MayBeIsolated(view_)) report[kProvisionalField] = ListUnheardMonitors(view_);
     SendReply(caller, report);
   };
   if (command == "health") {

@@ -27,7 +27,7 @@ class AdminService {
   void HandleRequest(PeerId sender, const AdminRequest& request, bool is_leader);
   void HandleDelta(const MapDelta& delta) { down_marks_.HandleDelta(delta); }
   // Call after StoreProbe::Poll.
-  void RunWaitingRequests();
+  void RunWaitingRequests(bool is_leader);
 
   // Queues `change` without a caller.
   void SubmitChange(Change change);
@@ -35,7 +35,8 @@ class AdminService {
   // Makes the oldest queued change in `builder`, and returns what to call with the outcome of its commit. Returns an
   // empty function, and replies itself, if there is nothing to commit.
   EpochStore::DoneCallback ApplyNextChange(EpochBuilder& builder);
-  // Their senders repeat them.
+  // Drops the attempts and the queued changes, whose senders repeat them. Other requests keep their round of the probe
+  // until they expire, since the lead can change more often than a slow store finishes a round.
   void DropRequests();
 
  private:

@@ -58,6 +58,23 @@ TEST_F(AdminTest, EveryMonitorNoticesAStoreThatRefusesWritesWithoutBeingAsked) {
   }
 }
 
+TEST_F(AdminTest, AQueryOutlastsAShortLossOfTheLead) {
+  ASSERT_TRUE(cluster_.GetMonitor(0).IsLeader());
+  cluster_.probe_delay = 450ms;
+  // Monitor 1 leads while it does not hear monitor 0, which it does for 100 ms after the request.
+  const TimePoint request_time = cluster_.clock.now + 2s;
+  bool has_stood_by = false;
+  cluster_.is_reachable = [&](PeerId from, PeerId to) {
+    const TimePoint now = cluster_.clock.now;
+    has_stood_by |= now > request_time && !cluster_.GetMonitor(1).IsLeader();
+    if (from.role == Role::kAdmin) return to == MakeMonitorPeer(1);
+    return from != MakeMonitorPeer(0) || to != MakeMonitorPeer(1) || (now > request_time && now < request_time + 100ms);
+  };
+  cluster_.RunFor(2s);
+  EXPECT_EQ(cluster_.CallMonitorOnce({{"command", "status"}}, 1s).code, StatusCode::kOk);
+  EXPECT_TRUE(has_stood_by);
+}
+
 TEST_F(AdminTest, ADeposedMonitorAnswersFromTheNewestMap) {
   cluster_.options.store_read_interval = 1h;
   cluster_.StartMonitor(0);

@@ -154,6 +154,7 @@ class MonitorTestCluster {
   Clock clock = {.now = TimePoint(1h)};
   TestStoreContents store;
   Duration append_delay = kStoreDelay;
+  Duration probe_delay = kStoreDelay;
   bool loses_append_replies = false;
   bool is_store_hung = false;  // Reads and probes never finish.
   Status probe_status;
@@ -247,7 +248,7 @@ class MonitorTestCluster {
 
     void WriteProbe(DoneCallback done) override {
       if (cluster_.is_store_hung) return;
-      Schedule(kStoreDelay, [this, done](Monitor&) { done(cluster_.probe_status); });
+      Schedule(cluster_.probe_delay, [this, done](Monitor&) { done(cluster_.probe_status); });
     }
 
     void Compact(StoredEpoch snapshot, DoneCallback done) override {
