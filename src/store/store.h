@@ -266,6 +266,7 @@ class Store {
                                   uint32_t length, ReadCallback done) = 0;
 
   // Blobs. A complete blob is durable, and stays until a refusal or the replacement of its record is durably applied.
+  // The records of a move's source and target (FindBlobSource) may both use it. It then stays until both are replaced.
   // The store may delete an incomplete blob at a crash, when it has been idle for minutes, or among thousands.
 
   // Adds those bytes of the verified `chunk` that lie past the staged size, and calls `done` when they are written.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
 #include "map/map_limits.h"
 #include "map/retained_key.h"
 
@@ -45,20 +44,26 @@ const char* FindConditionViolation(const KeyCondition& condition, uint64_t hash)
 
 }  // namespace
 
-std::string_view FindMetadataValue(std::string_view metadata, std::string_view name) {
-  for (Decoder decoder(metadata); !decoder.remaining().empty();) {
-    const bool matches = decoder.ReadView() == name;
-    const std::string_view value = decoder.ReadView();
-    if (matches) return value;
-  }
-  return {};
-}
-
 std::string_view FindGarbageKey(std::string_view key, std::string_view metadata) {
   const std::string_view garbage_key = FindMetadataValue(metadata, kGarbageKeyMetadataName);
   const bool is_valid = IsRoutedKey(garbage_key) && garbage_key.size() <= kMaxKeySize && !IsGroupLocalKey(key) &&
                         !IsRetainedKey(key) && GetKeyHash(garbage_key) == GetKeyHash(key);
   return is_valid ? garbage_key : std::string_view();
+}
+
+std::string_view FindMoveSource(const WriteRequest& request) {
+  if (!request.batch || request.kind != EntryKind::kPut) return {};
+  const std::string_view source = FindMetadataValue(request.metadata, kMoveSourceMetadataName);
+  const auto requires_version = [&](const KeyCondition& condition) {
+    return condition.key == source && condition.kind == KeyCondition::Kind::kVersionEquals && !condition.or_absent;
+  };
+  const auto replaces_source = [&](const SideWrite& write) {
+    return write.key == source && !write.options.appends_version;
+  };
+  const bool is_move = !source.empty() && !IsGroupLocalKey(request.key) && !IsGroupLocalKey(source) &&
+                       std::ranges::any_of(request.batch->conditions, requires_version) &&
+                       std::ranges::any_of(request.batch->side_writes, replaces_source);
+  return is_move ? source : std::string_view();
 }
 
 bool IsKeyHidden(const ClusterMap& map, std::string_view key, std::string_view prefix) {

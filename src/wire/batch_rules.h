@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "map/record_metadata.h"
 #include "wire/client_messages.h"
 
 namespace kaskade {
@@ -25,10 +26,12 @@ inline std::optional<uint8_t> ParseFailedCondition(StatusCode result) {
   return value - kFirstFailedConditionResult;
 }
 
-// Returns the value of the entry `name` of the encoded `metadata`. It is empty if there is none.
-std::string_view FindMetadataValue(std::string_view metadata, std::string_view name);
 // Returns the garbage key in the `metadata` of `key`. It is empty if there is no valid one.
 std::string_view FindGarbageKey(std::string_view key, std::string_view metadata);
+
+// Returns the key whose payload `request` moves, or an empty one. A move is a put whose kMoveSourceMetadataName names a
+// key that its batch replaces or deletes, and requires a version of. It needs cluster version 4.
+std::string_view FindMoveSource(const WriteRequest& request);
 
 // Whether a listing of `prefix` omits `key`, which starts with it, because the key is of a reserved kind.
 bool IsKeyHidden(const ClusterMap& map, std::string_view key, std::string_view prefix);

@@ -34,6 +34,7 @@ class CrashFixture : public ForkFixture {
     RandomWorkload workload(store_, seed);
     if (has_forks_) workload.EnableForks(25);
     if (has_collisions_) workload.EnableCollisions();
+    if (has_moves_) workload.EnableMoves();
     states_ = {workload.DescribeModel()};
     for (size_t step = 1; step <= 700 || file_system_->reuse_count < 5; ++step) {
       ASSERT_LT(step, 5000) << "the journal does not reuse segments";
@@ -124,6 +125,7 @@ class CrashFixture : public ForkFixture {
   std::shared_ptr<CrashingFileSystem> file_system_;
   bool has_forks_ = false;
   bool has_collisions_ = false;
+  bool has_moves_ = false;
   uint64_t store_id_ = 0;
   std::vector<std::string> states_;
   std::map<size_t, std::string> packed_blob_lines_;  // By step.
@@ -138,7 +140,8 @@ TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
   if (GetParam() % 2 == 1) options_.prewrite_bytes = 3 << 10;
   options_.segment_bytes = 4 << 10;
   has_forks_ = GetParam() >= 3;
-  has_collisions_ = GetParam() >= 6;
+  has_collisions_ = GetParam() == 6;
+  has_moves_ = GetParam() == 7;
   options_.separation_records = 6;
   if (GetParam() % 3 == 2) UseFrequentSorts();
   RunWorkload(seed);
@@ -149,6 +152,7 @@ TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
 INSTANTIATE_TEST_SUITE_P(Seeds, CrashTest, testing::Values(0, 1, 2));
 INSTANTIATE_TEST_SUITE_P(Forks, CrashTest, testing::Values(3, 5));
 INSTANTIATE_TEST_SUITE_P(Collisions, CrashTest, testing::Values(6));
+INSTANTIATE_TEST_SUITE_P(Moves, CrashTest, testing::Values(7));
 
 // Shows that CrashTest would notice a missing sync of the index.
 class OmittedSyncTest : public CrashFixture, public testing::WithParamInterface<const char*> {};

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/status.h"
+#include "map/record_metadata.h"
 #include "store/blob/blob_store.h"
 #include "store/disk/recovery.h"
 #include "store/index/checkpointer.h"
@@ -150,6 +151,7 @@ class JournaledStore final : public DiskStore {
   void AppendEntry(GroupId group, const LogEntry& entry) override {
     const ObjectRecord& record = entry.record;
     KASKADE_CHECK(!entry.payload || (record.HasInlinePayload() && entry.payload->size() == record.size));
+    RequireFormatOf(record);
     static const Bytes kNoPayload;
     JournalOperation operation{.kind = OperationKind::kAppend,
                                .group = group,
@@ -206,6 +208,7 @@ class JournaledStore final : public DiskStore {
         return;
       }
     }
+    RequireFormatOf(record);
     const Bytes stored = payload.empty() && group != nullptr ? ReadUnclaimedPayload(context_, *group, record) : payload;
     const bool missing = stored.empty() && IsMissingWithoutPayload(group_id, record);
     Commit({.kind = OperationKind::kSetRecord, .group = group_id, .data = EncodeRecord(record), .missing = missing},
@@ -493,6 +496,13 @@ class JournaledStore final : public DiskStore {
     if (context_.writes_commit_proofs) return;
     context_.RequireOk(context_.identity->RaiseFormatVersion(kCommitProofFormatVersion));
     context_.writes_commit_proofs = true;
+  }
+
+  // An earlier release would free a moved blob with the record of its source.
+  void RequireFormatOf(const ObjectRecord& record) {
+    if (FindBlobSource(record).empty()) return;
+    RequireCommitProofs();
+    context_.RequireOk(context_.identity->RaiseFormatVersion(kMovedBlobFormatVersion));
   }
 
   void CopyIdentity() {

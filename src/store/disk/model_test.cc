@@ -10,7 +10,8 @@ namespace {
 class ModelTest : public ForkFixture, public testing::WithParamInterface<uint64_t> {
  protected:
   static bool HasForks() { return GetParam() % 20 >= 10; }
-  static bool HasCollisions() { return GetParam() >= 20; }
+  static bool HasCollisions() { return GetParam() >= 20 && !HasMoves(); }
+  static bool HasMoves() { return GetParam() >= 40; }
 
   // After the separation, each group's saved counts must be those of its records.
   void ExpectExactCounts(RandomWorkload& workload) {
@@ -44,6 +45,7 @@ TEST_P(ModelTest, MatchesReferenceModel) {
   RandomWorkload workload(store_, seed);
   if (HasForks()) workload.EnableForks(seed % 5 == 0 ? 15 : 60);
   if (HasCollisions()) workload.EnableCollisions();
+  if (HasMoves()) workload.EnableMoves();
   for (int step = 0; step < 6000 && !HasFailure(); ++step) {
     workload.Mutate();
     if (workload.Draw(4) == 0) workload.CompareQueries();
@@ -60,7 +62,7 @@ TEST_P(ModelTest, MatchesReferenceModel) {
   }
   EXPECT_EQ(store_->GetIdentity().store_id, store_id);
   EXPECT_EQ(HasSortedSegment(), sorts);
-  EXPECT_EQ(ReadFormatVersion() == kLongSuffixFormatVersion, HasCollisions());
+  EXPECT_EQ(ReadFormatVersion() == kLongSuffixFormatVersion, HasCollisions() || HasMoves());
   if (!HasForks() || HasFailure()) return;
   EXPECT_GE(workload.fork_count(), 5);
   ExpectExactCounts(workload);
@@ -72,6 +74,7 @@ TEST_P(ModelTest, MatchesReferenceModel) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range<uint64_t>(0, 10));
 INSTANTIATE_TEST_SUITE_P(Forks, ModelTest, testing::Range<uint64_t>(10, 20));
 INSTANTIATE_TEST_SUITE_P(Collisions, ModelTest, testing::Range<uint64_t>(26, 40));
+INSTANTIATE_TEST_SUITE_P(Moves, ModelTest, testing::Range<uint64_t>(46, 54));
 
 }  // namespace
 }  // namespace kaskade

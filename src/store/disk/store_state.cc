@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "map/record_metadata.h"
 #include "store/salvaged_position.h"
 
 namespace kaskade {
@@ -102,6 +103,9 @@ void StoreState::LoadCheckpoint(const Checkpoint& checkpoint) {
   }
   for (const SavedBlob& blob : checkpoint.released_blobs) {
     released_blobs[newly_released_blobs.emplace_back(BlobKey{blob.instance, blob.id})] = {blob.size};
+  }
+  if (checkpoint.moves) {
+    for (const SavedMove& move : *checkpoint.moves) move_targets[{move.instance, move.blob}] = move.target_key;
   }
   if (checkpoint.forks) {
     tree = checkpoint.forks->tree;
@@ -295,15 +299,23 @@ void StoreState::ApplyFirstEntry(GroupStorage& group, const JournalOperation& op
   if (entry.request != RequestId()) {
     group.new_results.push_back({record.position, entry.request, entry.issued_unix_us, entry.result});
   }
+  // It precedes the side records, one of which may be the source of its blob.
+  ApplyOrdinaryRecord(group, entry, operation);
   uint32_t outdated_bits = operation.outdated_side_records ? *operation.outdated_side_records : 0;
   for (RecordPointer& side_record : entry.side_records) {
     if ((outdated_bits & 1) == 0) SetRecord(group, std::move(side_record));
     outdated_bits >>= 1;
   }
+}
+
+void StoreState::ApplyOrdinaryRecord(GroupStorage& group, TailEntry& entry, const JournalOperation& operation) {
   if (operation.replaces) {
     entry.record->missing = operation.missing;
     return SetRecord(group, std::move(entry.record));
   }
+  const RecordView record = entry.record->Parse();
+  TrackMovedBlob(group,
+                 record);  // A catch-up may have installed it before an earlier entry gave the source its record.
   RemoveLiveBytes(*entry.record);
   const std::optional<RequestId> blob = record.kind == EntryKind::kRefusal ? entry.request : record.blob;
   if (!blob || operation.missing) return;
@@ -322,6 +334,7 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
     group.lowest_new_tombstone = std::min(group.lowest_new_tombstone, current.index);
   }
   const std::optional<RequestId> blob = current.has_blob ? current.Parse().blob : std::nullopt;
+  if (blob) TrackMovedBlob(group, current.Parse());
   size_t claim_count = 0;
   if (blob && !current.missing) {
     for (GroupStorage* relative : ListRelatives(group.blob_instance)) {
@@ -350,11 +363,29 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   if (!previous->has_blob) return;
   const RecordView old = previous->Parse();
   const bool payload_lost = current.missing && !previous->missing;
-  if (old.blob && (old.blob != blob || payload_lost)) {
-    ReleaseBlob(group, *old.blob, previous->missing ? std::nullopt : std::optional(old.size));
-    const auto released = released_blobs.find({group.blob_instance, *old.blob});
-    if (old.blob == blob && released != released_blobs.end()) has_kept_payloads = released->second.is_kept = true;
+  if (!old.blob || (old.blob == blob && !payload_lost)) return;
+  const CachedRecord* user = old.blob == blob ? &current : FindOtherBlobUser(group, old);
+  if (old.blob != blob) move_targets.erase({group.blob_instance, *old.blob});
+  if (user != nullptr && (!user->missing || previous->missing)) return;
+  ReleaseBlob(group, *old.blob, previous->missing ? std::nullopt : std::optional(old.size));
+  const auto released = released_blobs.find({group.blob_instance, *old.blob});
+  if (user != nullptr && released != released_blobs.end()) has_kept_payloads = released->second.is_kept = true;
+}
+
+const CachedRecord* StoreState::FindOtherBlobUser(GroupStorage& group, const RecordView& record) const {
+  if (!record.blob) return nullptr;
+  std::string_view key = FindBlobSource(record);
+  if (const auto target = move_targets.find({group.blob_instance, *record.blob});
+      key.empty() && target != move_targets.end()) {
+    key = target->second;
   }
+  const CachedRecord* other = key.empty() || key == record.key ? nullptr : group.records.Find(key);
+  return other != nullptr && other->has_blob && other->Parse().blob == record.blob ? other : nullptr;
+}
+
+void StoreState::TrackMovedBlob(GroupStorage& group, const RecordView& target) {
+  if (!FindBlobSource(target).empty() && FindOtherBlobUser(group, target) != nullptr)
+    move_targets[{group.blob_instance, target.blob.value()}] = target.key;
 }
 
 void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index) {
@@ -376,6 +407,9 @@ void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
 void StoreState::DeleteGroup(GroupStorage& group) {
   TruncateTail(group, 0);
   DropUnclaimedPayloads(group);
+  std::erase_if(move_targets, [&](const auto& item) {
+    return item.first.instance == group.blob_instance && group.records.Find(item.second) != nullptr;
+  });
   deleted_groups.push_back({group.records.index(), group.records.FreezeChanges()});
   if (group.blob_instance != group.header.instance) RetireInstance(group);
   if (ListRelatives(group.blob_instance).size() == 1) {
@@ -479,7 +513,11 @@ void StoreState::MarkMissing(GroupId id, std::string_view key, LogPosition posit
     spdlog::warn("store: the payload of index {} in group {} is damaged and is now missing", position.index, id);
   }
   damage_suspected = context.has_background_event = true;
+  const CachedRecord* other = FindOtherBlobUser(*FindGroup(id), record->Parse());
+  const std::optional<ObjectRecord> other_user =
+      other != nullptr ? std::optional(other->Parse().ToRecord()) : std::nullopt;
   Commit({.kind = OperationKind::kSetRecord, .group = id, .data = record->encoded(), .missing = true});
+  if (other_user) MarkMissing(id, other_user->key, other_user->position, location);
 }
 
 void StoreState::RelocatePayload(GroupStorage& group, std::string_view key, LogIndex log_index, Location from,

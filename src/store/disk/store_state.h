@@ -132,6 +132,8 @@ class StoreState {
   bool IsBlobUnclaimed(const GroupStorage* group, RequestId blob) const;
   // The same for any group with that blob instance.
   bool IsBlobUnclaimed(BlobKey blob) const;
+  // Adds the put `target` to `move_targets` if the record of its source still names its blob.
+  void TrackMovedBlob(GroupStorage& group, const RecordView& target);
   // Has `blob` removed if it was kept for a missing record.
   void ReleaseKeptBlob(BlobKey blob);
   void AddUnclaimedPayload(GroupStorage& group, LogIndex log_index, UnclaimedPayload payload);
@@ -172,6 +174,9 @@ class StoreState {
   uint64_t adopted_blob_bytes = 0;
   uint64_t moved_blob_bytes = 0;
 
+  // The key to which a blob has moved, while the record of the source names it too, as it does between the steps of a
+  // catch-up. The record of the target has the key of the source.
+  std::map<BlobKey, std::string> move_targets;
   std::map<BlobKey, ReleasedBlob> released_blobs;
   std::deque<BlobKey> newly_released_blobs;  // The BlobRemover takes them.
   std::set<BlobKey> replayed_registrations;  // RecoverBlobs takes them.
@@ -224,7 +229,10 @@ class StoreState {
   // Returns the record that `operation` stores. A missing one keeps the bytes that the same version has now.
   static RecordPointer CreateRecord(GroupStorage& group, const JournalOperation& operation);
   void ApplyFirstEntry(GroupStorage& group, const JournalOperation& operation);
+  void ApplyOrdinaryRecord(GroupStorage& group, TailEntry& entry, const JournalOperation& operation);
   void SetRecord(GroupStorage& group, RecordPointer record);
+  // Returns the record of another key that names the blob of `record`, or null. May read the index.
+  const CachedRecord* FindOtherBlobUser(GroupStorage& group, const RecordView& record) const;
   void TruncateTail(GroupStorage& group, LogIndex first_dropped_index);
   void InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot);
   void DeleteGroup(GroupStorage& group);

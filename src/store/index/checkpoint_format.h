@@ -41,6 +41,13 @@ struct SavedBlob {
   uint64_t size = 0;
 };
 
+// See StoreState::move_targets.
+struct SavedMove {
+  GroupInstance instance = 0;
+  RequestId blob;
+  std::string target_key;
+};
+
 // Of a group that a fork has created.
 struct SavedInheritance {
   GroupInstance blob_instance = 0;
@@ -91,6 +98,7 @@ struct Checkpoint {
   std::vector<SavedGroup> groups;
   std::vector<SavedBlob> released_blobs;
   std::vector<GroupInstance> deleted_instances;  // Their records and blobs still exist.
+  Extension<std::vector<SavedMove>> moves;       // Needs kMovedBlobFormatVersion.
   ScrubCursor scrub_cursor;
   Extension<SavedForks> forks;
 };

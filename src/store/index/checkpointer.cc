@@ -100,6 +100,8 @@ std::shared_ptr<CheckpointJob> Checkpointer::CaptureJob(bool separates_sources) 
   for (const auto& [key, blob] : state_.released_blobs) {
     checkpoint.released_blobs.push_back({key.instance, key.id, blob.size});
   }
+  if (!state_.move_targets.empty()) checkpoint.moves.emplace();
+  for (const auto& [blob, key] : state_.move_targets) checkpoint.moves->push_back({blob.instance, blob.id, key});
   CaptureRemovals(*job);
   state_.forgotten_blobs.StartCheckpoint();
   ++state_.totals.active_generation;

@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "base/status.h"
 #include "kaskade/batch.h"
+#include "map/record_metadata.h"
 #include "store/blob/blob_recovery.h"
 #include "store/blob/pack_store.h"
 #include "store/fork.h"
@@ -37,6 +38,16 @@ void UnregisterUsedBlobs(StoreState& state, GroupInstance blob_instance) {
   EraseUsedBlobs(state, blob_instance, unused_blobs);
   for (GroupStorage* group : state.ListRelatives(blob_instance))
     std::erase_if(group->unused_blobs, [&](const auto& claim) { return !unused_blobs.contains(claim.first); });
+}
+
+// A salvage may find the record of a move's source after that of its target.
+void TrackMovedBlobs(StoreState& state, GroupStorage& group) {
+  std::vector<RecordPointer> targets;
+  group.records.Scan({.limit = SIZE_MAX}, [&](const RecordView& record) {
+    if (!FindBlobSource(record).empty()) targets.push_back(CachedRecord::Create(record, /*missing=*/false, 0));
+    return true;
+  });
+  for (const RecordPointer& target : targets) state.TrackMovedBlob(group, target->Parse());
 }
 
 }  // namespace
@@ -204,6 +215,7 @@ Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index
   for (const auto& [id, group] : state_.groups) {
     if (!group->is_salvaged_with_loss) continue;
     EraseDuplicateIndexes(*group);
+    TrackMovedBlobs(state_, *group);
     spdlog::error("store: group {} may lack records, and counts again once it has been compared with a peer", id);
     group->header.snapshot.lineage = kDamagedLineage;
   }

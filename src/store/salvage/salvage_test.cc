@@ -162,7 +162,14 @@ class SalvageTest : public StoreFixture {
   StoreIdentity identity_;
 };
 
-enum class StoreLayout : uint8_t { kPlain, kCompressedIndex, kSortedSegments, kForkedGroups, kCollidingKeys };
+enum class StoreLayout : uint8_t {
+  kPlain,
+  kCompressedIndex,
+  kSortedSegments,
+  kForkedGroups,
+  kCollidingKeys,
+  kMovedBlobs
+};
 
 // A store after random mutations, with several runs, survivor segments and a journal to replay.
 class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInterface<StoreLayout> {
@@ -178,6 +185,7 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
     Reopen();
     if (forks) workload_.EnableForks(60);
     if (GetParam() == StoreLayout::kCollidingKeys) workload_.EnableCollisions();
+    if (GetParam() == StoreLayout::kMovedBlobs) workload_.EnableMoves();
     for (int step = 0; step < 600; ++step) {
       workload_.Mutate();
       AddToHistories();
@@ -354,7 +362,7 @@ TEST_P(RandomStoreSalvageTest, LostPartOfJournalIsReportedOrCostsOnlyPayloads) {
 INSTANTIATE_TEST_SUITE_P(Layouts, RandomStoreSalvageTest,
                          testing::Values(StoreLayout::kPlain, StoreLayout::kCompressedIndex,
                                          StoreLayout::kSortedSegments, StoreLayout::kForkedGroups,
-                                         StoreLayout::kCollidingKeys));
+                                         StoreLayout::kCollidingKeys, StoreLayout::kMovedBlobs));
 
 // Three groups with kKeyCount objects and a blob each, all in one run file of several parity stripes.
 class LargeIndexSalvageTest : public SalvageTest {

@@ -11,7 +11,9 @@
 #include <tuple>
 #include <vector>
 
+#include "base/codec.h"
 #include "kaskade/batch.h"
+#include "map/record_metadata.h"
 #include "map/retained_key.h"
 #include "memory_store/memory_store.h"
 #include "store/blob/pack_format.h"
@@ -142,6 +144,9 @@ class RandomWorkload {
   // From now on, several keys have each hash, and the records of one index mostly do.
   void EnableCollisions() { has_collisions_ = true; }
 
+  // From now on, some blobs move to other keys (rule G).
+  void EnableMoves() { has_moves_ = true; }
+
   // Makes at most one mutation of both stores.
   void Mutate() {
     CopyPurges();
@@ -241,6 +246,7 @@ class RandomWorkload {
     if (deleted_root_) return ContinueRootDeletion();
     if (fork_interval_ != 0 && Draw(fork_interval_) == 0) return ChangeGroups(group);
     const MemoryGroup& state = GetModelGroup(group);
+    if (has_moves_ && Draw(10) == 0) return MoveBlob(group, state);
     const uint64_t choice = Draw(1000);
     if (choice < 400) return Append(group, state);
     if (choice < 410) return RepairTail(group, state);
@@ -424,6 +430,29 @@ class RandomWorkload {
     Call(&Store::AppendEntry, group, entry);
   }
 
+  // Appends a move, installs only its target as a catch-up does, or erases the target of an earlier one.
+  void MoveBlob(GroupId group, const MemoryGroup& state) {
+    std::vector<ObjectRecord> records = model_.ScanByKey(group, "", "", SIZE_MAX);
+    std::erase_if(records, [&](const ObjectRecord& record) {
+      return !record.blob || state.FindObject(record.key)->stored.missing;
+    });
+    if (records.empty()) return;
+    const ObjectRecord& source = records[Draw(records.size())];
+    if (!FindBlobSource(source).empty()) return Call(&Store::EraseRecord, group, source.key);
+    const LogIndex index = state.snapshot.applied.index + state.tail.size() + 1;
+    if (installed_indexes_[group].contains(index) || !moved_blobs_.insert(source.blob.value()).second) return;
+    LogEntry entry{source, {1, ++next_number_}, random_()};
+    entry.record.position = {terms_[group], index};
+    entry.record.key = MakeRoutedKey(std::to_string(next_number_), GetKeyHash(source.key));
+    entry.record.metadata = Encode(std::string(kMoveSourceMetadataName)) + Encode(source.key);
+    if (Draw(2) == 0) {
+      installed_indexes_[group].insert(index);
+      return Call(&Store::InstallRecord, group, entry.record, false);
+    }
+    entry.side_records.emplace().push_back({entry.record.position, EntryKind::kDelete, source.key});
+    Call(&Store::AppendEntry, group, entry);
+  }
+
   void AddSideRecords(GroupId group, LogEntry& entry) {
     for (uint64_t count = 1 + Draw(3); count != 0; --count) {
       ObjectRecord record{entry.record.position, Draw(3) == 0 ? EntryKind::kDelete : EntryKind::kPut,
@@ -526,6 +555,8 @@ class RandomWorkload {
   std::map<uint64_t, std::optional<GroupId>> blob_groups_;   // By sequence: the group whose record has named it.
   std::vector<GroupId> groups_ = {0, 1, 2};                  // Those that it mutates.
   std::set<RequestId> deleted_record_blobs_;
+  std::set<RequestId> moved_blobs_;
+  bool has_moves_ = false;
   std::optional<GroupId> deleted_root_;
   uint64_t fork_interval_ = 0;
   uint64_t fork_count_ = 0;

@@ -1,0 +1,16 @@
+#include "map/record_metadata.h"
+
+#include "base/codec.h"
+
+namespace kaskade {
+
+std::string_view FindMetadataValue(std::string_view metadata, std::string_view name) {
+  for (Decoder decoder(metadata); !decoder.remaining().empty();) {
+    const bool matches = decoder.ReadView() == name;
+    const std::string_view value = decoder.ReadView();
+    if (matches) return value;
+  }
+  return {};
+}
+
+}  // namespace kaskade
