@@ -43,6 +43,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [One map history, certified by witnesses](map-witnesses.md)
 - [The witness file, and witnesses in the simulator](witness-file.md)
 - [Quarantine, and a salvage that needs proof](quarantine.md)
+- [Restoring S3 objects from a quarantine](s3-restore.md)
 - [One cluster version](cluster-version.md)
 - [An independent check of the upgrade and of a newcomer's path](upgrade-check.md)
 - [Ending live operation beside release 0244dab](dropping-an-old-release.md)

@@ -80,31 +80,36 @@ Status QuarantineClient::DiscardVersions(std::span<const QuarantineItem> items) 
   return {};
 }
 
-Status QuarantineClient::ReadPayload(const QuarantineItem& item, const std::function<Status(const Bytes&)>& consume) {
-  const ObjectRecord& record = item.version.record;
-  QuarantineRequest request{.action = Action::kRead, .versions = {{record.key, record.position}}};
-  uint32_t crc32c = 0;
-  for (auto holder = item.holders.begin(); request.offset < record.size;) {
-    request.is_truncated = holder->is_truncated;
-    const Result<QuarantineReply> reply = CallNode(holder->node, request);
-    if (!reply.ok()) {
-      if (++holder == item.holders.end()) return reply.status();
-      continue;
+ChunkReader QuarantineClient::OpenPayload(QuarantineItem item) {
+  return [this, item = std::move(item), offset = uint64_t{0}, crc32c = uint32_t{0}]() mutable -> Result<Bytes> {
+    const ObjectRecord& record = item.version.record;
+    while (offset < record.size) {
+      const QuarantineItem::Holder& holder = item.holders.front();
+      const Result<QuarantineReply> reply = CallNode(holder.node, {.action = Action::kRead,
+                                                                   .is_truncated = holder.is_truncated,
+                                                                   .versions = {{record.key, record.position}},
+                                                                   .offset = offset});
+      if (!reply.ok()) {
+        if (item.holders.size() == 1) return reply.status();
+        item.holders.erase(item.holders.begin());
+        continue;
+      }
+      const Bytes& data = reply->chunk.data;
+      if (data.empty()) break;
+      crc32c = ComputeCrc32c(data.view(), crc32c);
+      offset += data.size();
+      return data;
     }
-    const Bytes& data = reply->chunk.data;
-    if (data.empty()) break;
-    crc32c = ComputeCrc32c(data.view(), crc32c);
-    request.offset += data.size();
-    KASKADE_RETURN_IF_ERROR(consume(data));
-  }
-  if (request.offset == record.size && crc32c == record.crc32c) return {};
-  return MakeError(StatusCode::kCorrupted, "the quarantined copy does not match size {} and crc32c {:08x}", record.size,
-                   record.crc32c);
+    if (offset == record.size && crc32c == record.crc32c) return Bytes();
+    return MakeError(StatusCode::kCorrupted, "the quarantined copy does not match size {} and crc32c {:08x}",
+                     record.size, record.crc32c);
+  };
 }
 
 Result<std::optional<ObjectRecord>> QuarantineClient::FindAppliedRecord(const ObjectRecord& quarantined) {
+  const GroupRow& row = map_.groups.at(map_.GetGroupOfKey(quarantined.key));
   std::map<NodeId, QuarantineRequest> requests;
-  for (const Member voter : map_.groups.at(map_.GetGroupOfKey(quarantined.key)).voters) {
+  for (const Member voter : row.voters) {
     if (map_.IsLive(voter))
       requests[voter.node] = {.action = Action::kLookUp,
                               .versions = {{.key = quarantined.key, .position = quarantined.position}}};
@@ -119,7 +124,9 @@ Result<std::optional<ObjectRecord>> QuarantineClient::FindAppliedRecord(const Ob
       if (!newest || newest->position < version.record.position) newest = version.record;
     }
   }
-  if (!newest && may_be_purged) return MakeError(StatusCode::kOutcomeUnknown, "its tombstone may have been purged");
+  // Only in a restarted group does the delete of an absent key leave a tombstone.
+  if (!newest && (may_be_purged || row.lineage == 0))
+    return MakeError(StatusCode::kOutcomeUnknown, "it may have been deleted without a tombstone that remains");
   return newest;
 }
 

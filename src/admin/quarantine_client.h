@@ -12,6 +12,9 @@
 
 namespace kaskade {
 
+// Returns the next bytes of a payload, and none at its end. It may block.
+using ChunkReader = std::function<Result<Bytes>()>;
+
 // One version, with the nodes that hold it.
 struct QuarantineItem {
   struct Holder {
@@ -29,6 +32,11 @@ struct QuarantineListing {
   std::vector<NodeId> silent_nodes;   // They are down or have not answered, and may hold more.
 };
 
+// Whether `items`, which are in the order of a listing, have a newer version of the key of their element `item`.
+inline bool IsSuperseded(std::span<const QuarantineItem> items, const QuarantineItem& item) {
+  return &item != &items.back() && (&item)[1].version.record.key == item.version.record.key;
+}
+
 class QuarantineClient {
  public:
   // It asks the nodes of `map`, and repeats each request for at most `timeout`.
@@ -39,11 +47,11 @@ class QuarantineClient {
   QuarantineListing ListVersions(const std::string& prefix, bool includes_truncated);
   // Erases `items` durably on all their holders.
   Status DiscardVersions(std::span<const QuarantineItem> items);
-  // Passes the payload of the put `item` to `consume`, each chunk from the first holder that can read it. The bytes are
-  // right only if it succeeds.
-  Status ReadPayload(const QuarantineItem& item, const std::function<Status(const Bytes&)>& consume);
+  // Returns a reader of the payload of the put `item`, which takes each chunk from the first holder that can read it.
+  // The bytes are right only if it reaches the end.
+  ChunkReader OpenPayload(QuarantineItem item);
   // Returns the newest put or tombstone that a live voter has applied to the key of `quarantined`. A client cannot read
-  // a tombstone. Fails with kOutcomeUnknown if there is none, but one from after the fork may have been purged.
+  // a tombstone. Fails with kOutcomeUnknown if there is none, but a delete after the fork may have left none.
   Result<std::optional<ObjectRecord>> FindAppliedRecord(const ObjectRecord& quarantined);
 
  private:

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "cli/admin_command.h"
 #include "cli/quorum_override.h"
+#include "cli/s3_name.h"
 #include "map/node_selection.h"
 #include "wire/admin_json.h"
 
@@ -58,7 +59,7 @@ json DescribeLoss(const LossAssessment& assessment) {
 
 std::string FormatMissingObjects(const GroupInspection& copy) {
   return fmt::format("lacks the data of {} objects{}", copy.missing_count,
-                     copy.missing_keys.empty() ? "" : ", such as " + EscapeText(copy.missing_keys[0]));
+                     copy.missing_keys.empty() ? "" : ", such as " + DescribeKey(copy.missing_keys[0]));
 }
 
 std::string FormatGroupLoss(const LostGroup& lost) {

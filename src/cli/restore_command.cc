@@ -1,7 +1,11 @@
 #include "cli/restore_command.h"
 
 #include "base/status.h"
+#include "cli/gateway_session.h"
 #include "cli/object_format.h"
+#include "cli/s3_name.h"
+#include "gateway/objects/object_writer.h"
+#include "gateway/versions/version_store.h"
 #include "kaskade/blocking.h"
 #include "map/retained_key.h"
 #include "wire/key_access.h"
@@ -23,17 +27,63 @@ Result<ObjectInfo> FindRetainedValue(Client& client, const ObjectInfo& current) 
                    FormatVersion(current.version));
 }
 
+// The primary retains a value until it has the payload itself, so another voter may already serve the key.
+Status CheckPayloadIsLost(Client& client, const ObjectInfo& current) {
+  const Status status = ReadWholeObject(client, current.key);
+  if (status.ok()) {
+    return MakeError(StatusCode::kConditionFailed, "the current version, {}, is readable",
+                     FormatVersion(current.version));
+  }
+  if (status.code() == StatusCode::kCorrupted) return {};
+  return status.AddContext("nothing is restored, since the current version is not known to be lost");
+}
+
+Result<ObjectInfo> RestorePreviousS3Version(GatewaySession& session, const S3Name& name, bool is_dry_run) {
+  gateway::Storage& storage = session.GetStorage();
+  const std::optional<gateway::Bucket> bucket = session.Run(session.GetBuckets().Find(name.bucket.name));
+  if (!bucket) return MakeError(StatusCode::kNotFound, "the bucket '{}' does not exist", name.bucket.name);
+  const gateway::VersionKeys keys(*bucket, name.key);
+  const std::optional<ObjectInfo> object = session.Run(storage.Head(keys.GetObjectKey()));
+  if (!object || !gateway::IsPointer(*object))
+    return RestorePreviousValue(session.GetClient(), keys.GetObjectKey(), is_dry_run);
+  const std::vector<ObjectInfo> versions = session.Run(gateway::ListKeyVersions(storage, keys, 2));
+  if (versions.size() < 2) return MakeError(StatusCode::kConditionFailed, "the key has no earlier version");
+  KASKADE_RETURN_IF_ERROR(CheckPayloadIsLost(session.GetClient(), versions[0]));
+  const gateway::ObjectName lost{bucket->name, name.key, ParseKeyVersion(versions[0].key)};
+  const gateway::WriteCondition condition;
+  if (!is_dry_run) session.Run(gateway::DeleteObject(storage, session.GetBuckets(), lost, condition));
+  return versions[1];
+}
+
 }  // namespace
 
-Status ReadWholeObject(Client& client, const std::string& key, const std::function<Status(const Bytes&)>& consume) {
-  const auto download =
-      WaitForCallback<Result<std::shared_ptr<Download>>>([&](auto done) { client.StartDownload(key, {}, done); });
-  while (download.ok()) {
-    const auto data = WaitForCallback<Result<Bytes>>([&](auto done) { (*download)->Read(done); });
+ChunkReader OpenStoredPayload(Client& client, std::string key) {
+  return [&client, key = std::move(key), download = std::shared_ptr<Download>()]() mutable -> Result<Bytes> {
+    if (!download) {
+      const auto started =
+          WaitForCallback<Result<std::shared_ptr<Download>>>([&](auto done) { client.StartDownload(key, {}, done); });
+      KASKADE_RETURN_IF_ERROR(started.status());
+      download = *started;
+    }
+    return WaitForCallback<Result<Bytes>>([&](auto done) { download->Read(done); });
+  };
+}
+
+Status ConsumeChunks(const ChunkReader& read_chunk, const std::function<Status(const Bytes&)>& consume) {
+  while (true) {
+    const Result<Bytes> data = read_chunk();
     if (!data.ok() || data->empty()) return data.status();
     if (consume) KASKADE_RETURN_IF_ERROR(consume(*data));
   }
-  return download.status();
+}
+
+Result<Version> UploadChunks(Client& client, const std::string& key, const ChunkReader& read_chunk,
+                             const PutOptions& options) {
+  const std::shared_ptr<Upload> upload = client.StartUpload(key);
+  KASKADE_RETURN_IF_ERROR(ConsumeChunks(read_chunk, [&](const Bytes& data) {
+    return WaitForCallback<Status>([&](auto done) { upload->Write(data, done); });
+  }));
+  return WaitForCallback<Result<Version>>([&](auto done) { upload->Finish(options, done); });
 }
 
 Result<ObjectInfo> RestorePreviousValue(Client& client, const std::string& key, bool is_dry_run) {
@@ -43,36 +93,29 @@ Result<ObjectInfo> RestorePreviousValue(Client& client, const std::string& key, 
   Result<ObjectInfo> retained = FindRetainedValue(client, *current);
   KASKADE_RETURN_IF_ERROR(retained.status());
   const std::string retained_key = std::exchange(retained->key, key);
-  // The primary retains a value until it has the payload itself, so another voter may already serve the key.
-  const Status read_status = ReadWholeObject(client, key);
-  if (read_status.ok()) {
-    return MakeError(StatusCode::kConditionFailed, "the current version, {}, is readable",
-                     FormatVersion(current->version));
-  }
-  if (read_status.code() != StatusCode::kCorrupted) {
-    return read_status.AddContext("nothing is restored, since the current version is not known to be lost");
-  }
+  KASKADE_RETURN_IF_ERROR(CheckPayloadIsLost(client, *current));
   if (is_dry_run) return retained;
 
-  const auto download = WaitForCallback<Result<std::shared_ptr<Download>>>(
-      [&](auto done) { client.StartDownload(retained_key, {}, done); });
-  KASKADE_RETURN_IF_ERROR(download.status());
-  const std::shared_ptr<Upload> upload = client.StartUpload(key);
-  while (true) {
-    const auto data = WaitForCallback<Result<Bytes>>([&](auto done) { (*download)->Read(done); });
-    KASKADE_RETURN_IF_ERROR(data.status());
-    if (data->empty()) break;
-    KASKADE_RETURN_IF_ERROR(WaitForCallback<Status>([&](auto done) { upload->Write(*data, done); }));
-  }
-  PutOptions options{(*download)->GetInfo().metadata, {Condition::Kind::kVersionEquals, current->version}};
+  PutOptions options{retained->metadata, {Condition::Kind::kVersionEquals, current->version}};
   // The lost write has put the value's garbage key.
   const auto garbage_key = options.metadata.find(kGarbageKeyMetadataName);
   if (garbage_key != options.metadata.end() && IsRoutedKey(garbage_key->second))
     options.batch.side_records.push_back({garbage_key->second, /*is_delete=*/true});
-  const auto version = WaitForCallback<Result<Version>>([&](auto done) { upload->Finish(options, done); });
+  const Result<Version> version = UploadChunks(client, key, OpenStoredPayload(client, retained_key), options);
   KASKADE_RETURN_IF_ERROR(version.status());
   retained->version = *version;
   return retained;
+}
+
+Result<ObjectInfo> RestorePreviousS3Object(const std::string& config_path, Duration timeout, const std::string& url,
+                                           bool is_dry_run) {
+  const Result<S3Name> name = ParseS3Url(url);
+  KASKADE_RETURN_IF_ERROR(name.status());
+  const Result<std::unique_ptr<GatewaySession>> session = GatewaySession::Open(config_path, timeout);
+  KASKADE_RETURN_IF_ERROR(session.status());
+  Result<ObjectInfo> info = CatchS3Error([&] { return RestorePreviousS3Version(**session, *name, is_dry_run); });
+  if (info.ok()) info->key = url;
+  return info;
 }
 
 }  // namespace kaskade

@@ -2,12 +2,9 @@
 
 #include <future>
 
-#include "base/log.h"
 #include "base/status.h"
-#include "base/text.h"
 #include "client/library/client_loop.h"
 #include "gateway/buckets/bucket_records.h"
-#include "gateway/s3_request.h"
 
 namespace kaskade {
 namespace {
@@ -46,15 +43,11 @@ Result<Bucket> FindBucket(const std::string& config_path, const std::string& nam
 }  // namespace
 
 Result<std::string> ResolveS3Url(const std::string& config_path, std::string_view url, Duration timeout) {
-  std::string_view key = url.substr(kS3Scheme.size());
-  const std::string name(TakeToken(key, '/'));
-  if (!gateway::IsValidBucketName(name) || key.empty() || key.size() > gateway::kMaxS3KeySize) {
-    return MakeError(StatusCode::kInvalidArgument, "expected s3://BUCKET/KEY with a key of 1 to {} bytes, not '{}'",
-                     gateway::kMaxS3KeySize, EscapeText(url));
-  }
-  const Result<Bucket> bucket = FindBucket(config_path, name, timeout);
+  const Result<S3Name> name = ParseS3Url(url);
+  if (!name.ok()) return name.status();
+  const Result<Bucket> bucket = FindBucket(config_path, name->bucket.name, timeout);
   if (!bucket.ok()) return bucket.status();
-  return bucket->GetObjectKey(key);
+  return bucket->GetObjectKey(name->key);
 }
 
 }  // namespace kaskade

@@ -10,6 +10,7 @@
 #include "cli/admin_command.h"
 #include "cli/index_commands.h"
 #include "cli/s3_location.h"
+#include "cli/s3_name.h"
 #include "client/object_codec.h"
 #include "wire/admin_json.h"
 
@@ -319,7 +320,7 @@ Status ExplainGroup(const AdminSession& session, GroupId group) {
                      {"missing_keys", copy.missing_keys}});
       text += fmt::format("\n    {}; log ends at term {} index {}; {} objects missing", EscapeText(copy.description),
                           copy.last.term, copy.last.index, copy.missing_count);
-      for (const std::string& key : copy.missing_keys) text += "\n      lacks " + EscapeText(key);
+      for (const std::string& key : copy.missing_keys) text += "\n      lacks " + DescribeKey(key);
     } else if (requests.contains(node)) {
       text += reply == replies.end() ? "\n    does not answer" : "\n    does not store the group";
       if (const Status connection = session.client.GetConnectionStatus(MakeNodePeer(node)); !connection.ok()) {

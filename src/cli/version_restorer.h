@@ -14,9 +14,14 @@ enum class RestoreOutcome : uint8_t {
   kSuperseded,  // A newer version of the key is quarantined.
   kConflict,    // The key was, or may have been, written or deleted after the fork.
   kUnverified,
-  kInternal,  // A record of the S3 gateways that is valid only together with others.
+  kInternal,  // A record of the S3 gateways that no object needs.
   kFailed,
 };
+
+// Whether the cluster now has the effect of the version, so that the quarantine may discard it.
+inline bool IsInEffect(const Result<RestoreOutcome>& outcome) {
+  return outcome.ok() && *outcome <= RestoreOutcome::kCurrent;
+}
 
 struct RestoreOptions {
   std::optional<std::string> target_key;
@@ -26,25 +31,24 @@ struct RestoreOptions {
   bool is_dry_run = false;
 };
 
-// Writes quarantined versions back, each conditionally on the version that its key has just had.
+// Whether a version is from before the fork that `record` has lost.
+bool PrecedesRecord(Version version, uint64_t modified_unix_us, const ObjectRecord& record);
+
+// Writes quarantined versions of single native keys back, each conditionally on the version that its key has just had.
 class VersionRestorer {
  public:
-  VersionRestorer(QuarantineClient& quarantine, Client& client, RestoreOptions options)
-      : quarantine_(quarantine), client_(client), options_(std::move(options)) {}
+  VersionRestorer(QuarantineClient& quarantine, Client& client) : quarantine_(quarantine), client_(client) {}
 
-  Result<RestoreOutcome> RestoreVersion(const QuarantineItem& item);
+  Result<RestoreOutcome> RestoreVersion(const QuarantineItem& item, const RestoreOptions& options);
+  // Whether the absent `key`, in the group of `record`, was certainly not deleted after the fork that `record` has
+  // lost.
+  Result<bool> IsAbsentSinceFork(const std::string& key, ObjectRecord record);
+  // Records a delete of the absent `key`, so that no restore from another disk undoes it.
+  Status WriteTombstone(const std::string& key);
 
  private:
-  // Whether `record` may replace `current`, or the absence of its key.
-  Result<bool> IsNewerThanCurrent(const ObjectRecord& record, const Result<ObjectInfo>& current);
-  Status WriteVersion(const QuarantineItem& item, const ObjectInfo& info, const Condition& condition);
-  // Writes the parts of a multipart S3 object to `upload`, and returns the metadata of a plain object with those bytes.
-  // A manifest would depend on an upload that the group's history lacks or has released, and so lose its parts.
-  Result<Metadata> ConcatenateParts(const QuarantineItem& item, const ObjectInfo& info, Upload& upload);
-
   QuarantineClient& quarantine_;
   Client& client_;
-  const RestoreOptions options_;
 };
 
 }  // namespace kaskade

@@ -116,11 +116,13 @@ Task<> CollectGarbage(Storage& storage, ObjectInfo garbage) {
 }
 
 Task<> ExpireUpload(Storage& storage, ObjectInfo open_upload, RulePermission* permission) {
-  const Batch batch = MakeUploadDiscard(open_upload.key, open_upload.version);
+  const bool keeps_parts = co_await storage.MayBeRolledBack(open_upload);
+  Batch batch = MakeUploadDiscard(open_upload.key, open_upload.version);
+  if (keeps_parts) batch.side_records.clear();
   Task<WriteResult> discard =
       permission != nullptr ? permission->Delete(open_upload.key, batch) : storage.DeleteBatch(open_upload.key, batch);
   const WriteResult result = co_await discard;
-  if (result.version) co_await DeleteDiscardedParts(storage, UploadKeys::Parse(open_upload.key));
+  if (result.version && !keeps_parts) co_await DeleteDiscardedParts(storage, UploadKeys::Parse(open_upload.key));
 }
 
 Task<> DeleteDiscardedParts(Storage& storage, UploadKeys keys) {

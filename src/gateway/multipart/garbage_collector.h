@@ -26,7 +26,7 @@ std::vector<DelayedRule> MakeUploadRules(Storage& storage, Duration reader_grace
 Task<> CollectGarbage(Storage& storage, ObjectInfo garbage);
 
 // Aborts the upload of `open_upload`, a record at kOpenUploadPrefix, unless that has been written since. A lifecycle
-// rule passes its `permission`.
+// rule passes its `permission`. If the group may have lost the completion, the parts stay for its quarantined object.
 Task<> ExpireUpload(Storage& storage, ObjectInfo open_upload, RulePermission* permission = nullptr);
 
 // Deletes the parts of an upload that has been discarded, and so has no readers. Attempts may still be writing their

@@ -274,6 +274,14 @@ Task<CompletedObject> MultipartStore::Complete(const ObjectName& name, std::stri
 Task<> MultipartStore::Abort(const ObjectName& name, std::string upload_id) {
   const UploadTarget target = co_await FindTarget(name, std::move(upload_id));
   const std::string open_key = target.GetOpenKey();
+  // As in ExpireUpload, an upload whose completion may be lost ends without garbage.
+  const KeyLocation location = co_await storage_.Locate(open_key);
+  std::optional<ObjectInfo> record;
+  if (location.lineage != 0) record = co_await storage_.Head(open_key);
+  if (record && record->version.term < location.lineage) {
+    const bool is_ended = co_await storage_.Delete(open_key, RequireVersion(record->version));
+    if (is_ended) co_return;
+  }
   const WriteResult result = co_await storage_.DeleteBatch(open_key, MakeUploadDiscard(open_key, std::nullopt));
   if (!result.version) co_await RefuseEndedUpload(target);
   co_await RunOptionalTask(storage_, DeleteDiscardedParts(storage_, target.keys), kCleanupTimeout);

@@ -167,7 +167,12 @@ Task<bool> DeleteVersion(Storage& storage, const VersionKeys& keys, Version vers
     const std::optional<ObjectInfo>& target =
         has_unmoved_object && version_id == kNullVersionId ? state.object : state.target;
     check(target);
-    if (!target) co_return false;
+    if (!target) {
+      // A restarted group may have lost the version. This delete then leaves a tombstone, which a restore respects.
+      const KeyLocation location = co_await storage.Locate(keys.GetObjectKey());
+      if (location.lineage != 0) co_await storage.Delete(keys.GetVersionKey(version_id), RequireVersion(std::nullopt));
+      co_return false;
+    }
     Batch batch;
     if (has_unmoved_object) {
       batch.conditions.push_back(RequireKeyVersion(state.object->key, state.object->version));

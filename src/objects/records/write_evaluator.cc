@@ -162,6 +162,12 @@ void WriteEvaluator::FillEntry(WriteRequest& request, LogPosition position, LogE
   }
 }
 
+ObjectRecord WriteEvaluator::MakeTombstone(std::string key) {
+  ObjectRecord record{.kind = EntryKind::kDelete, .key = std::move(key)};
+  record.modified_unix_us = AssignModificationTime(record, FindRecord(record.key));
+  return record;
+}
+
 uint64_t WriteEvaluator::AssignModificationTime(const ObjectRecord& record,
                                                 const std::optional<ObjectRecord>& previous) {
   NodeContext& context = replica_.context;

@@ -30,6 +30,9 @@ class WriteEvaluator {
   // Sets the records and the payload of `entry`, which will have `position`. Moves those from `request`.
   void FillEntry(WriteRequest& request, LogPosition position, LogEntry& entry);
 
+  // Returns a delete of `key`, without a position.
+  ObjectRecord MakeTombstone(std::string key);
+
  private:
   bool IsConditionTrue(const KeyCondition& condition, std::string_view key) const;
   bool IsUnchangedSince(const std::optional<ObjectRecord>& record, Version version) const;

@@ -185,6 +185,9 @@ void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Co
   const StatusCode result = request.abandon ? StatusCode::kUnavailable
                             : lacks_blob    ? StatusCode::kCancelled
                                             : evaluator_.EvaluateConditions(request);
+  // Rule Q: a quarantine may hold a put of this key that the restart has lost, and a restore must not undo this delete.
+  if (result == StatusCode::kNotFound && replica_.row().lineage != 0 && !IsRetainedKey(request.key))
+    replicator_.Append({.record = evaluator_.MakeTombstone(request.key)});
   LogEntry entry{.record = {.kind = EntryKind::kRefusal},
                  .request = request.request,
                  .issued_unix_us = request.issued_unix_us,

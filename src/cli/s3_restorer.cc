@@ -1,0 +1,188 @@
+#include "cli/s3_restorer.h"
+
+#include <ranges>
+
+#include "base/status.h"
+#include "cli/restore_command.h"
+
+namespace kaskade {
+
+using enum RestoreOutcome;
+using gateway::Bucket;
+using Kind = S3Name::Kind;
+
+RestoreOutcomes S3Restorer::RestoreRecords(S3RecordSpan records) {
+  if (options_.target_key) {
+    CopyNewestObject(records);
+    return std::move(outcomes_);
+  }
+  std::map<std::pair<gateway::BucketIdentity, std::string>, std::vector<const QuarantinedS3Record*>> records_by_key;
+  for (const QuarantinedS3Record& record : records) {
+    if (record.is_superseded) continue;
+    if (record.name.IsObjectOrVersion()) records_by_key[{record.name.bucket, record.name.key}].push_back(&record);
+    if (record.name.kind != Kind::kBucket || !gateway::HasRecord(record.info)) continue;
+    const auto restore_bucket = [&]() -> Result<RestoreOutcome> {
+      const std::optional<Bucket> lost = gateway::BucketRecords::DecodeBucket(record.name.bucket.name, record.info);
+      return lost ? RestoreBucket(*lost) : kInternal;
+    };
+    outcomes_.emplace(record.item, CatchS3Error(restore_bucket));
+  }
+  for (const std::vector<const QuarantinedS3Record*>& key_records : std::views::values(records_by_key)) {
+    try {
+      RestoreKey(key_records);
+    } catch (const gateway::S3Error& error) {
+      for (const QuarantinedS3Record* record : key_records) outcomes_.emplace(record->item, ConvertToStatus(error));
+    }
+  }
+  try {
+    RestoreParts(records);
+  } catch (const gateway::S3Error& error) {
+    for (const QuarantinedS3Record& record : records) {
+      if (record.name.kind == Kind::kPart) outcomes_.emplace(record.item, ConvertToStatus(error));
+    }
+  }
+  return std::move(outcomes_);
+}
+
+std::optional<Bucket> S3Restorer::FindBucket(const Bucket& lost, bool restores) {
+  gateway::BucketCatalog& buckets = session_.GetBuckets();
+  if (!session_.Run(session_.GetStorage().CheckBatchSupport()))
+    throw gateway::S3Error(gateway::kServiceUnavailable, "S3 records can be restored after `kaskade finish-upgrade`.");
+  std::optional<Bucket> bucket = session_.Run(buckets.Find(lost.name));
+  if (!restores) return bucket;
+  if (!bucket && !session_.Run(buckets.GetRecords().IsDeleted(lost))) {
+    if (options_.is_dry_run) return lost;
+    session_.Run(gateway::RestoreBucket(buckets, lost));
+    bucket = session_.Run(buckets.Find(lost.name));
+  }
+  if (!bucket || bucket->id != lost.id || bucket->IsVersioned() || !lost.IsVersioned()) return bucket;
+  if (options_.is_dry_run) return lost;
+  session_.Run(buckets.EnableVersioning(lost.name));
+  return session_.Run(buckets.Find(lost.name));
+}
+
+RestoreOutcome S3Restorer::RestoreBucket(const Bucket& lost) {
+  const auto is_in_effect = [&](const std::optional<Bucket>& bucket) {
+    return bucket && bucket->id == lost.id && (bucket->IsVersioned() || !lost.IsVersioned());
+  };
+  if (is_in_effect(FindBucket(lost, /*restores=*/false))) return kCurrent;
+  return is_in_effect(FindBucket(lost, /*restores=*/true)) ? kRestored : kInternal;
+}
+
+void S3Restorer::RestoreKey(const std::vector<const QuarantinedS3Record*>& records) {
+  const S3Name& name = records.front()->name;
+  const bool has_versions =
+      std::ranges::count(records, Kind::kVersion, [](auto* each) { return each->name.kind; }) != 0;
+  std::vector<const QuarantinedS3Record*> changes;
+  const QuarantinedS3Record* side_record = nullptr;  // The write of a version puts or deletes the object's own key too.
+  Bucket lost{name.bucket, {name.bucket.id, ReadSystemClock().unix_us}};
+  bool has_puts = false;
+  for (const QuarantinedS3Record* record : records) {
+    const bool is_put = !record->IsDelete();
+    if (record->name.kind == Kind::kObject && (is_put ? gateway::IsPointer(record->info) : has_versions)) {
+      side_record = record;
+    } else if (record->object && record->object->placeholder) {
+      outcomes_.emplace(record->item, kInternal);
+    } else if ((is_put && !record->object && !gateway::IsDeleteMarker(record->info)) ||
+               (record->item->version.cause == QuarantineCause::kUnverified && !options_.is_key_named)) {
+      outcomes_.emplace(record->item, kUnverified);
+    } else {
+      changes.push_back(record);
+      has_puts |= is_put;
+      if (is_put && record->name.kind == Kind::kVersion) lost.versioning = gateway::Versioning::kEnabled;
+    }
+  }
+  const std::optional<Bucket> bucket = FindBucket(lost, /*restores=*/has_puts);
+  const bool is_same_bucket = bucket && bucket->id == lost.id;
+  std::erase_if(changes, [&](const QuarantinedS3Record* record) {
+    if (is_same_bucket) return false;
+    // A bucket of the same name takes objects on request, but no delete of its predecessor's.
+    if (record->IsDelete()) return outcomes_.emplace(record->item, kCurrent).second;
+    if (!bucket || (!options_.creates && !options_.overwrites))
+      return outcomes_.emplace(record->item, kConflict).second;
+    if (bucket->IsVersioned() || !lost.IsVersioned()) return false;
+    const Status error = MakeError(StatusCode::kConditionFailed, "its bucket was created again; enable its versioning");
+    return outcomes_.emplace(record->item, error).second;
+  });
+  if (!changes.empty())
+    S3ObjectRestorer(quarantine_, session_, options_, bucket.value(), name.key).RestoreChanges(changes, outcomes_);
+  if (side_record == nullptr) return;
+  const bool is_in_effect = has_versions && std::ranges::all_of(records, [&](const QuarantinedS3Record* record) {
+                              return record == side_record || IsInEffect(outcomes_.at(record->item));
+                            });
+  outcomes_.emplace(side_record->item, is_in_effect ? kCurrent : kInternal);
+}
+
+// A part without a live object is restored too, unless it was deleted since: its object may be on another disk.
+void S3Restorer::RestoreParts(S3RecordSpan records) {
+  const std::map<const QuarantineItem*, S3Name> owners = FindOwnersOfParts(session_, records);
+  VersionRestorer native(quarantine_, session_.GetClient());
+  std::map<std::string, std::vector<const QuarantineItem*>> needed_parts_by_upload;
+  for (const QuarantinedS3Record& record : records) {
+    if (record.name.kind != Kind::kPart || record.IsDelete()) continue;
+    const bool is_needed = owners.contains(record.item);
+    const RestoreOptions options{
+        .is_key_named = options_.is_key_named, .creates = is_needed, .is_dry_run = options_.is_dry_run};
+    if (!is_needed && (record.is_superseded || record.item->version.lacks_payload)) continue;
+    const Result<RestoreOutcome> outcome = native.RestoreVersion(*record.item, options);
+    if (is_needed || !outcome.ok() || *outcome <= kCurrent) outcomes_.emplace(record.item, outcome);
+    if (is_needed) needed_parts_by_upload[record.name.upload_id].push_back(record.item);
+  }
+  if (options_.is_dry_run) return;
+  for (const std::vector<const QuarantineItem*>& parts : std::views::values(needed_parts_by_upload)) {
+    const S3Name& owner = owners.at(parts.front());
+    const Status status = CheckReadable(session_, owner);
+    for (const QuarantineItem* part : parts) {
+      if (!status.ok() && IsInEffect(outcomes_.at(part)))
+        outcomes_.at(part) = status.AddContext(fmt::format("it is stored, but {} is unreadable", owner.Describe()));
+    }
+  }
+}
+
+void S3Restorer::CopyNewestObject(S3RecordSpan records) {
+  const QuarantinedS3Record* newest = nullptr;
+  for (const QuarantinedS3Record& record : records) {
+    if (record.name.IsObjectOrVersion() && !record.is_superseded && !record.IsDelete() &&
+        !gateway::IsPointer(record.info) && !gateway::IsDeleteMarker(record.info)) {
+      outcomes_.emplace(record.item, kSuperseded);
+      if (newest == nullptr || newest->name.version_id < record.name.version_id) newest = &record;
+    }
+  }
+  if (newest == nullptr) return;
+  outcomes_.at(newest->item) = CatchS3Error([&]() -> Result<RestoreOutcome> {
+    const std::string& target_key = options_.target_key.value();
+    std::optional<S3Name> target = ParseS3Name(target_key);
+    if (target_key.starts_with(kS3Scheme)) {
+      const Result<S3Name> name = ParseS3Url(target_key);
+      KASKADE_RETURN_IF_ERROR(name.status());
+      target = *name;
+    }
+    if (!target) return CopyToNativeKey(*newest);
+    if (target->kind != Kind::kObject || !newest->object)
+      return MakeError(StatusCode::kInvalidArgument, "--as needs a native key outside .s3/ for this version");
+    const Bucket bucket = session_.Run(session_.GetBuckets().GetCurrent(target->bucket.name));
+    return S3ObjectRestorer(quarantine_, session_, options_, bucket, target->key).CopyObject(*newest);
+  });
+}
+
+Result<RestoreOutcome> S3Restorer::CopyToNativeKey(const QuarantinedS3Record& record) {
+  VersionRestorer native(quarantine_, session_.GetClient());
+  const gateway::Manifest parts = ReadQuarantinedManifest(quarantine_, record);
+  if (parts.empty()) return native.RestoreVersion(*record.item, options_);
+  const std::string& key = options_.target_key.value();
+  if (!options_.overwrites && session_.Run(session_.GetStorage().Head(key))) return kConflict;
+  if (options_.is_dry_run) return kRestored;
+  const auto open_payload = MakePayloadOpener(quarantine_, session_.GetClient(), record, parts);
+  auto part = parts.begin();
+  ChunkReader read_part = open_payload(&*part);
+  const ChunkReader read_chunk = [&] {
+    Result<Bytes> chunk = read_part();
+    for (; chunk.ok() && chunk->empty() && ++part != parts.end(); chunk = read_part()) read_part = open_payload(&*part);
+    return chunk;
+  };
+  const Condition condition{options_.overwrites ? Condition::Kind::kNone : Condition::Kind::kAbsent};
+  KASKADE_RETURN_IF_ERROR(UploadChunks(session_.GetClient(), key, read_chunk, {.condition = condition}).status());
+  return kRestored;
+}
+
+}  // namespace kaskade
