@@ -19,6 +19,10 @@ inline std::string_view TakeToken(std::string_view& text, char separator) {
 // Returns `text` without a leading UTF-8 byte order mark.
 std::string_view RemoveByteOrderMark(std::string_view text);
 
+// Returns `text` without the invisible characters at its ends: white space, no-break and zero-width spaces, and byte
+// order marks.
+std::string_view TrimInvisible(std::string_view text);
+
 // Accepts digits only: no sign, prefix or space. Returns nothing for other text, or if the value does not fit in T.
 template <std::unsigned_integral T = uint64_t>
 std::optional<T> ParseUnsigned(std::string_view text, int base = 10) {

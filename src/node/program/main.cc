@@ -4,12 +4,14 @@
 #include <sys/mman.h>
 #include <sys/utsname.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 
 #include "admin/loss_assessment.h"
 #include "base/log.h"
 #include "base/status.h"
+#include "base/text.h"
 #include "cli/command.h"
 #include "monitor/boot_registry.h"
 #include "node/process/node_process.h"
@@ -21,6 +23,15 @@ const char* malloc_conf = "narenas:1";
 
 namespace kaskade {
 namespace {
+
+// Two names of a rack or a host that look equal must be equal, or one failure domain could get several copies.
+std::string NormalizeDomainName(const std::string& argument) {
+  const std::string_view name = TrimInvisible(argument);
+  if (name.empty() || name.size() > kMaxNodeNameSize) throw CLI::ValidationError("the name must have 1 to 255 bytes");
+  if (const std::string escaped = EscapeText(name); escaped.size() != name.size() + std::ranges::count(name, '\\'))
+    throw CLI::ValidationError(fmt::format("the name '{}' has a control character or invalid UTF-8", escaped));
+  return std::string(name);
+}
 
 // A node sleeps between requests, so each wake-up starts with an empty TLB. Huge pages for the code spare it a page
 // walk for nearly every function that it calls. A kernel or file system without them ignores the advice.
@@ -77,13 +88,13 @@ void AddNodeCommand(CommandLine& command_line) {
       ->check(CLI::Range(NodeId{0}, kMaxNodeCount - 1));
   command.add_option("--address", options->node.address, "HOST:PORT on which others reach it, for TCP and UDP")
       ->required();
-  command.add_option("--rack", options->node.rack, "Its failure domain; copies go to different racks")->required();
+  command.add_option("--rack", options->node.rack, "Its failure domain; copies go to different racks")
+      ->required()
+      ->transform(NormalizeDomainName);
   options->node.host = GetHostName();
   command.add_option("--host", options->node.host, "Its machine; copies in one rack go to different hosts")
       ->capture_default_str()
-      ->check([](const std::string& host) {
-        return host.empty() || host.size() > kMaxNodeNameSize ? "the host must have 1 to 255 bytes" : "";
-      });
+      ->transform(NormalizeDomainName);
   command.add_option("--data", options->data_directory, "Its data directory, created if absent")->required();
   command
       .add_option("--weight", options->node.weight,
