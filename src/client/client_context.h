@@ -66,7 +66,9 @@ class ClientContext {
   uint64_t LimitReadLength(uint64_t length, const GroupRow& row);
 
   TimePoint ComputeDeadline() const { return clock.now + options.client.timeout; }
-  RequestId CreateRequestId() { return {.client = client_id_, .sequence = ++last_request_sequence_}; }
+  RequestId CreateRequestId() {
+    return {.client = client_id_, .sequence = options.first_request_sequence + ++last_request_sequence_};
+  }
   // Returns when to repeat an attempt after `failure_count` refusals in a row.
   TimePoint ComputeRetryTime(uint32_t failure_count);
   // Returns when to repeat an attempt that is sent now, after `resend_count` unanswered ones.

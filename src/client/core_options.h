@@ -20,6 +20,7 @@ struct ClientCoreOptions {
   ClientOptions client;
   uint32_t monitor_count = 3;
   uint32_t index_server_count = 0;
+  uint64_t first_request_sequence = 0;  // See kFirstPrivilegedSequence.
 
   Duration timer_resolution = 500us;  // Timers fire at most this late.
   AdaptiveDelayOptions read_hedge_delay = {.initial = 10ms, .min = 3ms, .max = 1s};

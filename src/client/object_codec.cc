@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/log.h"
 #include "base/status.h"
 
 namespace kaskade {
@@ -47,7 +48,8 @@ Result<ObjectInfo> MakeObjectInfo(std::string key, const ObjectRecord& record) {
     const std::string_view name = decoder.ReadView();
     info.metadata.emplace(name, decoder.ReadView());
   }
-  if (!decoder.ok()) return MakeError(StatusCode::kCorrupted, "the stored metadata of the object is malformed");
+  if (!decoder.ok())
+    return MakeError(StatusCode::kCorrupted, "the stored metadata of key '{}' is malformed", EscapeText(info.key));
   return info;
 }
 

@@ -10,6 +10,7 @@
 #include "map/ballot.h"
 #include "map/cluster_map.h"
 #include "objects/records/modification_clock.h"
+#include "replication/blob_digests.h"
 #include "replication/election/disk_trust.h"
 #include "replication/log/peer_credits.h"
 #include "replication/options.h"
@@ -127,6 +128,7 @@ struct NodeContext {
   PeerCredits peer_credits;
   Quarantine quarantine{store, clock, map};
   ModificationClock modification_clock{clock};
+  BlobDigests blob_digests;
 };
 
 // Returns the header of a reply that is given under `row`.

@@ -280,6 +280,10 @@ class Store {
   virtual void CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c,
                             std::function<void(Status)> done) = 0;
   virtual bool HasCompleteBlob(GroupId group, RequestId blob) const = 0;
+  // Returns the key of the replaced record whose blob is still readable. A restart may forget it.
+  virtual std::optional<std::string> FindReplacedKey(GroupId /*group*/, RequestId /*blob*/) const {
+    return std::nullopt;
+  }
   // Returns the complete blobs that no applied record uses or has used.
   virtual std::vector<RequestId> ListUnusedBlobs(GroupId group) const = 0;
 };

@@ -10,17 +10,15 @@
 namespace kaskade {
 namespace {
 
-bool IsRestricted(PeerId sender, const ClusterMap& map) {
-  return sender.role == Role::kClient && !IsGateway(sender) && map.HasVersion(ClusterVersion::kUpgradedClients);
-}
-
 bool IsS3Key(std::string_view key) { return !FindS3Prefix(key).empty(); }
 
-bool NamesS3Key(const WriteRequest& request) {
+bool IsPrivileged(RequestId request) { return request.sequence >= kFirstPrivilegedSequence; }
+
+bool IsPrivileged(const WriteRequest& request) {
   const auto is_s3_record = [](const auto& record) {
     return IsS3Key(record.key) || IsS3Key(FindGarbageKey(record.key, record.metadata));
   };
-  if (is_s3_record(request)) return true;
+  if (is_s3_record(request) || IsPrivileged(request.request)) return true;
   return request.batch && (std::ranges::any_of(request.batch->side_writes, is_s3_record) ||
                            std::ranges::any_of(request.batch->conditions, IsS3Key, &KeyCondition::key));
 }
@@ -39,23 +37,34 @@ std::string_view FindS3Prefix(std::string_view key) {
 
 std::string_view GetRetainedKeyMark(std::string_view key) { return IsS3Key(key) ? kS3KeyPrefix : ""; }
 
+bool IsRestricted(PeerId sender, const ClusterMap& map) {
+  return sender.role == Role::kClient && !IsGateway(sender) && map.HasVersion(ClusterVersion::kUpgradedClients);
+}
+
 bool MayAccessKey(PeerId sender, const ClusterMap& map, std::string_view key) {
-  return !IsRestricted(sender, map) || !IsS3Key(key);
+  return !IsRestricted(sender, map) || !(IsS3Key(key) || key.starts_with(kReleasedBlobKeyPrefix));
+}
+
+bool MayUseRequestId(PeerId sender, const ClusterMap& map, RequestId request) {
+  return !IsRestricted(sender, map) || !IsPrivileged(request);
 }
 
 bool MayAccessKeys(PeerId sender, const ClusterMap& map, const Message& message) {
   if (!IsRestricted(sender, map)) return true;
-  return !std::visit(Overloaded{[](const ReadRequest& read) { return IsS3Key(read.key); },
-                                [](const PayloadRequest& read) { return IsS3Key(read.key); },
-                                [](const WriteRequest& write) { return NamesS3Key(write); },
-                                [](const ListRequest& list) { return IsS3Key(list.prefix); },
-                                [](const DelimitedListRequest& delimited) { return IsS3Key(delimited.list.prefix); },
-                                [](const RelayRequest& relay) {
-                                  return (relay.write && NamesS3Key(*relay.write)) ||
-                                         (relay.list && IsS3Key(relay.list->list.prefix));
-                                },
-                                [](const auto&) { return false; }},
-                     message);
+  return !std::visit(
+      Overloaded{[](const ReadRequest& read) { return IsS3Key(read.key); },
+                 [](const PayloadRequest& read) { return IsS3Key(read.key); },
+                 [](const WriteRequest& write) { return IsPrivileged(write); },
+                 [](const StageRequest& stage) { return IsPrivileged(stage.blob); },
+                 [](const ForwardedStageRequest& forwarded) { return IsPrivileged(forwarded.stage.blob); },
+                 [](const ListRequest& list) { return IsS3Key(list.prefix); },
+                 [](const DelimitedListRequest& delimited) { return IsS3Key(delimited.list.prefix); },
+                 [](const RelayRequest& relay) {
+                   return (relay.write && IsPrivileged(*relay.write)) ||
+                          (relay.list && IsS3Key(relay.list->list.prefix));
+                 },
+                 [](const auto&) { return false; }},
+      message);
 }
 
 std::string_view FindHiddenPrefix(const ClusterMap& map, std::string_view listing_prefix, std::string_view key) {

@@ -4,6 +4,7 @@
 #include <bitset>
 #include <boost/pfr/core.hpp>
 
+#include "base/codec.h"
 #include "base/log.h"
 #include "base/rate_limiter.h"
 #include "map/map_limits.h"
@@ -53,6 +54,17 @@ class Validator {
 
   void RequireMetadataSize(const std::string& metadata) {
     Require(metadata.size() <= kMaxEncodedMetadataSize, "the encoded metadata exceeds 16 KiB");
+  }
+
+  // Only for requests, since a record that release 0.3.0 has stored must still reach its replicas.
+  void RequireDecodableMetadata(const std::string& metadata) {
+    RequireMetadataSize(metadata);
+    Decoder decoder(metadata);
+    while (!decoder.remaining().empty()) {
+      decoder.ReadView();
+      decoder.ReadView();
+    }
+    Require(decoder.ok(), "the metadata is not a series of names and values");
   }
 
   void RequireChunkSize(uint64_t size) { Require(size <= kMaxChunkSize, "a chunk or inline payload exceeds 1 MiB"); }
@@ -127,7 +139,7 @@ class Validator {
 
   void CheckRules(const WriteRequest& request) {
     RequireKeySize(request.key);
-    RequireMetadataSize(request.metadata);
+    RequireDecodableMetadata(request.metadata);
     if (request.payload) RequireChunkSize(std::max(request.payload->size(), request.digest.size));
     Require(!request.key.empty(), "the key is empty");
     Require(request.request != RequestId{}, "the request ID is 0");
@@ -139,7 +151,7 @@ class Validator {
     Require(violation == nullptr, violation);
   }
 
-  void CheckRules(const SideWrite& write) { RequireMetadataSize(write.metadata); }
+  void CheckRules(const SideWrite& write) { RequireDecodableMetadata(write.metadata); }
 
   void CheckRules(const ListRequest& request) {
     RequireKeySize(request.prefix);

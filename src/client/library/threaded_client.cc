@@ -250,13 +250,14 @@ Result<std::unique_ptr<Client>> OpenClientAs(PeerId identity, const std::string&
   if (!loop.ok()) return loop.status();
   Result<std::unique_ptr<Transport>> transport = Transport::Create(**loop, *config, {.self = identity});
   if (!transport.ok()) return transport.status();
+  const bool is_native = identity.role == Role::kClient && !IsGateway(identity);
   const ClientCoreOptions core_options{.client = options,
                                        .monitor_count = static_cast<uint32_t>(config->monitors.size()),
                                        .index_server_count = static_cast<uint32_t>(config->index_servers.size()),
+                                       .first_request_sequence = is_native ? 0 : kFirstPrivilegedSequence,
                                        .forwards_uploads = config->forward_uploads && identity.role == Role::kClient};
   auto thread = ClientThread::Start(*std::move(loop), *std::move(transport), std::move(pool), core_options);
   if (!thread.ok()) return thread.status();
-  const bool is_native = identity.role == Role::kClient && !IsGateway(identity);
   auto client = std::make_unique<ThreadedClient>(
       *std::move(thread), fmt::format("{} keys of cluster {}", is_native ? "the native" : "all", config->cluster_id));
   KASKADE_RETURN_IF_ERROR(client->WaitForMap(std::min<Duration>(options.timeout, kMaxOpenTime)));

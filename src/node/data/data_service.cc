@@ -110,7 +110,9 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   void HandleMessage(PeerId sender, Message&& message) override {
     if (!MayAccessKeys(sender, context_.map, message)) {
-      return context_.network.Send(sender, MakeRefusal(message, ReplyCode::kDenied).value());
+      if (std::optional<Message> refusal = MakeRefusal(message, ReplyCode::kDenied))
+        context_.network.Send(sender, *std::move(refusal));
+      return;
     }
     if (IsBackgroundWork(message) && (IsBackgroundQueueFull() || recovery_pacer_.HasClientTraffic()))
       return QueueBackgroundMessage(sender, std::move(message));

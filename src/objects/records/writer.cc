@@ -236,6 +236,8 @@ void Writer::StartBlobWrite(PeerId client, WriteRequest&& request) {
   BlobWrite& write = found->second;
   // The retry takes the place of the earlier attempt.
   if (!inserted) Refuse(write.client, write.request.header, ReplyCode::kInterrupted);
+  // The members have confirmed the blob for one digest.
+  if (write.request.digest != request.digest) write = {};
   write.client = client;
   write.request = std::move(request);
   write.deadline = replica_.now() + 30 * replica_.options().request_hold_time;

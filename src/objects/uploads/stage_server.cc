@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
+#include "objects/uploads/blob_access.h"
 #include "wire/stage_requests.h"
 
 namespace kaskade {
@@ -113,7 +114,8 @@ void StageServer::CopyChunk(ForwardedStageRequest&& request) {
     context_.network.Send(client, PayloadReply{groups_.MakeReplyHeader(header, code)});
   };
   const GroupId group = request.stage.header.group;
-  if (groups_.Find(group) == nullptr) return refuse(ReplyCode::kPayloadMissing);
+  if (groups_.Find(group) == nullptr || !MayReadBlob(context_, GetClient(request), group, request.stage.blob))
+    return refuse(ReplyCode::kPayloadMissing);
   groups_.Find(group)->replica().upload_time = context_.clock.now;
   if (staging_bytes_ >= kMaxStagingBytes) return refuse(ReplyCode::kOverloaded);
   KASKADE_COVER("stage server: copy a staged chunk");
@@ -160,8 +162,9 @@ void StageServer::StageChunk(PeerId client, StageRequest&& request, bool is_inta
   // The journal's sync overlaps the write of the last chunk.
   staging_bytes_ += kChunkOverhead;
   store.CompleteBlob(group, blob, request.digest->size, request.digest->crc32c,
-                     [this, group, send_reply](const Status& status) {
+                     [this, group, blob, digest = *request.digest, send_reply](const Status& status) {
                        staging_bytes_ -= kChunkOverhead;
+                       if (status.ok()) context_.blob_digests.Add(group, blob, digest);
                        send_reply(ToReplyCode(status.code()));
                        // The write may have been applied before this copy was complete.
                        context_.host.RecoverPayloads(group, nullptr);

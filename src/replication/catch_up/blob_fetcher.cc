@@ -22,9 +22,12 @@ bool IsPaced(const BlobSource& source) { return IsRecovery(source) && !source.is
 }  // namespace
 
 void BlobFetcher::Fetch(BlobSource source, Callback done) {
-  if (context_.store.HasCompleteBlob(source.group, source.blob)) return done({.held = true});
+  if (context_.store.HasCompleteBlob(source.group, source.blob)) {
+    if (const std::optional<bool> matches = MatchDigest(source)) return done({.held = *matches});
+  }
   for (auto& [id, transfer] : transfers_) {
     if (transfer.source.group == source.group && transfer.source.blob == source.blob) {
+      if (transfer.source.digest != source.digest) return done({});
       if (!IsRecovery(source)) transfer.source.recovered_position = {};
       transfer.source.is_urgent |= source.is_urgent;
       return transfer.callbacks.push_back(std::move(done));
@@ -159,7 +162,10 @@ void BlobFetcher::Advance(TransferId id) {
   Transfer& transfer = transfers_.at(id);
   BlobSource& source = transfer.source;
   Store& store = context_.store;
-  if (store.HasCompleteBlob(source.group, source.blob)) return Finish(id, true);
+  if (store.HasCompleteBlob(source.group, source.blob)) {
+    const std::optional<bool> matches = MatchDigest(source);
+    return matches ? Finish(id, *matches) : ComputeDigest(id, {});
+  }
   const uint64_t staged_size = store.GetStagedSize(source.group, source.blob);
   if (staged_size >= source.digest.size) {
     return store.CompleteBlob(source.group, source.blob, source.digest.size, source.digest.crc32c,
@@ -182,6 +188,28 @@ void BlobFetcher::Advance(TransferId id) {
   }
   if (source.nodes.empty()) return ReadOwnBlock(id, GetRequestLength(transfer));
   IsPaced(source) ? waiting_transfers_.push_back(id) : SendRequest(transfer);
+}
+
+// The digest of a recovery is that of a record, which its write has matched.
+std::optional<bool> BlobFetcher::MatchDigest(const BlobSource& source) const {
+  if (IsRecovery(source)) return true;
+  const std::optional<BlobDigest> digest = context_.blob_digests.Find(source.group, source.blob);
+  return digest ? std::optional(*digest == source.digest) : std::nullopt;
+}
+
+void BlobFetcher::ComputeDigest(TransferId id, BlobDigest prefix) {
+  const BlobSource& source = transfers_.at(id).source;
+  if (prefix.size == context_.store.GetStagedSize(source.group, source.blob)) {
+    KASKADE_COVER("blob fetcher: read a complete blob for its digest");
+    context_.blob_digests.Add(source.group, source.blob, prefix);
+    return Finish(id, prefix == source.digest);
+  }
+  context_.store.ReadBlob(
+      source.group, source.blob, prefix.size, kMaxChunkSize, [this, id, prefix](Result<Chunk> chunk) {
+        if (!transfers_.contains(id)) return;
+        if (!chunk.ok() || chunk->data.empty()) return Finish(id, false);
+        ComputeDigest(id, {prefix.size + chunk->data.size(), ComputeCrc32c(chunk->data.view(), prefix.crc32c)});
+      });
 }
 
 uint32_t BlobFetcher::GetRequestLength(const Transfer& transfer) const {
@@ -234,6 +262,9 @@ void BlobFetcher::SkipSource(TransferId id) {
 std::function<void(Status)> BlobFetcher::MakeStoreCallback(TransferId id, bool completes_blob) {
   return [this, id, completes_blob](const Status& status) {
     if (!transfers_.contains(id)) return;
+    const BlobSource& source = transfers_.at(id).source;
+    if (completes_blob && status.ok() && !IsRecovery(source))
+      context_.blob_digests.Add(source.group, source.blob, source.digest);
     if (completes_blob || !status.ok()) return Finish(id, status.ok());
     Advance(id);
   };

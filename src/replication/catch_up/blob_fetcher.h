@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -13,7 +14,7 @@
 namespace kaskade {
 
 struct BlobOutcome {
-  bool held = false;                  // The store holds the complete blob.
+  bool held = false;                  // The store holds the complete blob, with the expected digest.
   std::vector<NodeId> denying_nodes;  // Otherwise, those that lack the range at which the copy ended.
   bool has_read_error = false;        // One of those, or this node, has only failed to read that range.
   NodeId last_source = kNoNode;       // The node in use at the end.
@@ -59,6 +60,10 @@ class BlobFetcher {
   using TransferId = uint64_t;
 
   void Advance(TransferId id);
+  // Whether the complete blob has the digest of `source`, if that is known without reading it.
+  std::optional<bool> MatchDigest(const BlobSource& source) const;
+  // Reads the complete blob from the end of `prefix`, and then ends the transfer.
+  void ComputeDigest(TransferId id, BlobDigest prefix);
   // Returns the size of the next request.
   uint32_t GetRequestLength(const Transfer& transfer) const;
   void SendRequest(Transfer& transfer);

@@ -4,6 +4,8 @@
 
 #include "base/instrumentation.h"
 #include "objects/records/read.h"
+#include "objects/uploads/blob_access.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
@@ -39,7 +41,30 @@ void RunWhenCached(Store& store, GroupId group, std::string_view key, Task task)
 }  // namespace
 
 void PayloadServer::HandlePayloadRequest(PeerId sender, const PayloadRequest& request) {
+  if (request.blob && IsRestricted(sender, context_.map)) return SendBlobIfPermitted(sender, request, *request.blob);
   IsPacedRequest(sender, request) ? Enqueue(sender, request) : SendPayload(sender, request);
+}
+
+// MayAccessKeys has checked the key. A keep-alive and the copy of an upload name none.
+void PayloadServer::SendBlobIfPermitted(PeerId sender, const PayloadRequest& request, RequestId blob) {
+  if (context_.HasTooManyPendingReads()) return Refuse({sender, request});
+  ++context_.pending_reads;
+  const auto send_blob = [this, sender, request, blob] {
+    --context_.pending_reads;
+    const GroupId group_id = request.header.group;
+    Group* const group = groups_.Find(group_id);
+    if (group != nullptr) {
+      group->replica().download_time = context_.clock.now;
+      const std::optional<StoredObject> stored =
+          request.key.empty() ? std::nullopt : context_.store.Lookup(group_id, request.key);
+      if (stored && stored->record.blob == blob) return SendPayload(sender, request);
+      // A former holder would send the blob to this node without a check.
+      if (MayReadBlob(context_, sender, group_id, blob)) return SendPayload(sender, request, /*may_relay=*/false);
+    }
+    context_.network.Send(sender, PayloadReply{groups_.MakeReplyHeader(request.header, ReplyCode::kPayloadMissing)});
+  };
+  if (request.key.empty() || groups_.Find(request.header.group) == nullptr) return send_blob();
+  RunWhenCached(context_.store, request.header.group, request.key, send_blob);
 }
 
 void PayloadServer::HandleRecoveryRequest(PeerId sender, RecoveryRequest&& request) {
@@ -93,16 +118,17 @@ void PayloadServer::PrefetchAndSendPayload(PeerId sender, const PayloadRequest& 
   });
 }
 
-void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
+void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request, bool may_relay) {
   if (context_.HasTooManyPendingReads()) {
     return context_.network.Send(sender, PayloadReply{groups_.MakeReplyHeader(request.header, ReplyCode::kOverloaded)});
   }
   ++context_.pending_reads;
-  const auto send_reply = [this, sender, request = request](Result<Chunk> chunk) {
+  const auto send_reply = [this, sender, may_relay, request = request](Result<Chunk> chunk) {
     --context_.pending_reads;
     if (!chunk.ok() && IsPacedRequest(sender, request)) pacer_.RefundServedBytes(request.length);
     const ReplyCode code = ToReplyCode(chunk.code(), IsClientRead(sender, request));
-    if (code == ReplyCode::kPayloadMissing && sender.role != Role::kNode) return relay_.HandleMiss(sender, request);
+    if (code == ReplyCode::kPayloadMissing && sender.role != Role::kNode && may_relay)
+      return relay_.HandleMiss(sender, request);
     PayloadReply reply{groups_.MakeReplyHeader(request.header, code)};
     if (chunk.ok()) {
       ++context_.counters.payload_reads;

@@ -36,7 +36,9 @@ class PayloadServer {
   TimePoint ServeRecoveryQueue();
   void Refuse(const QueuedRequest& queued);
   void PrefetchAndSendPayload(PeerId sender, const PayloadRequest& request);
-  void SendPayload(PeerId sender, const PayloadRequest& request);
+  // For a restricted `sender`.
+  void SendBlobIfPermitted(PeerId sender, const PayloadRequest& request, RequestId blob);
+  void SendPayload(PeerId sender, const PayloadRequest& request, bool may_relay = true);
   void ReadInlineRange(const PayloadRequest& request, Store::ReadCallback done);
   void SendInlinePayloads(PeerId sender, RecoveryRequest&& request);
 

@@ -429,6 +429,14 @@ class JournaledStore final : public DiskStore {
   bool HasCompleteBlob(GroupId group, RequestId blob) const override { return blobs_.HasCompleteBlob(group, blob); }
   std::vector<RequestId> ListUnusedBlobs(GroupId group) const override { return blobs_.ListUnusedBlobs(group); }
 
+  std::optional<std::string> FindReplacedKey(GroupId group, RequestId blob) const override {
+    const GroupStorage* storage = state_.FindGroup(group);
+    if (storage == nullptr) return std::nullopt;
+    const auto released = state_.released_blobs.find({storage->blob_instance, blob});
+    if (released == state_.released_blobs.end() || released->second.key.empty()) return std::nullopt;
+    return released->second.key;
+  }
+
  private:
   struct FlushSchedule {
     bool has_new_calls = false;  // A mutation, a sync request or a prefetch.

@@ -369,7 +369,9 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   if (user != nullptr && (!user->missing || previous->missing)) return;
   ReleaseBlob(group, *old.blob, previous->missing ? std::nullopt : std::optional(old.size));
   const auto released = released_blobs.find({group.blob_instance, *old.blob});
-  if (user != nullptr && released != released_blobs.end()) has_kept_payloads = released->second.is_kept = true;
+  if (released == released_blobs.end()) return;
+  released->second.key = old.key;
+  if (user != nullptr) has_kept_payloads = released->second.is_kept = true;
 }
 
 const CachedRecord* StoreState::FindOtherBlobUser(GroupStorage& group, const RecordView& record) const {
@@ -442,7 +444,7 @@ void StoreState::ReleaseBlob(GroupStorage& group, RequestId blob, std::optional<
 void StoreState::ReleaseKeptBlob(BlobKey blob) {
   const auto kept = released_blobs.find(blob);
   if (kept == released_blobs.end() || !kept->second.is_kept) return;
-  kept->second = {kept->second.size, sequence};
+  kept->second = {.size = kept->second.size, .sequence = sequence, .key = kept->second.key};
   newly_released_blobs.push_back(blob);
 }
 

@@ -78,6 +78,7 @@ struct ReleasedBlob {
   bool removing = false;
   bool needs_search = false;  // It was unused, but one of many missing records may name it.
   bool is_kept = false;       // It is damaged or unreadable, and its record still needs the blob.
+  std::string key;            // Of the record that used it, if this process has seen its replacement.
 };
 
 // A deleted group whose last changes no checkpoint has taken yet.
