@@ -249,6 +249,9 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
   std::map<GroupId, Copies> copies_by_group = CollectCopies(replies);
   std::map<GroupId, bool> stopped_groups;
   std::map<GroupId, Copies> suspect_groups;
+  const auto give_up_store = [&](Member store) {
+    if (lost_nodes.empty() && !Contains(assessment.lost_members, store)) assessment.lost_members.push_back(store);
+  };
   for (const GroupId group : map.groups.GetIds()) {
     const GroupRow& row = map.groups[group];
     const Copies& copies = copies_by_group[group];
@@ -261,6 +264,13 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
       // A node that the row omits may hold payloads as a former member.
       Copies voters = copies;
       std::erase_if(voters, [&](const auto& copy) { return !Contains(row.voters, copy.second.member); });
+      // Rule O: a group that has not finished its peering may wait for a voter's previous disk.
+      const auto is_before_term = [&](const auto& copy) { return GetTerm(copy.second.last) < row.term; };
+      if (std::ranges::all_of(voters, is_before_term)) {
+        for (const Member store : ListEndedStores(map, row)) {
+          if (Contains(row.voters, store) && store.generation != kLostGeneration) give_up_store(store);
+        }
+      }
       if (FindIncompleteCopy(voters, voters)) {
         suspect_groups[group] = std::move(voters);
       } else if (!IsBlockingSet(voters.size(), row)) {
@@ -270,9 +280,7 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
   }
   if (!suspect_groups.empty()) KASKADE_RETURN_IF_ERROR(AssessPayloads(client, suspect_groups, timeout, assessment));
   for (const IncompleteGroup& incomplete : assessment.incomplete_groups) {
-    for (const Member store : ListEndedStores(map, map.groups[incomplete.group])) {
-      if (lost_nodes.empty() && !Contains(assessment.lost_members, store)) assessment.lost_members.push_back(store);
-    }
+    std::ranges::for_each(ListEndedStores(map, map.groups[incomplete.group]), give_up_store);
   }
   if (!stopped_groups.empty()) {
     KASKADE_RETURN_IF_ERROR(AssessRestarts(client, map, lost_nodes, stopped_groups, timeout, assessment));

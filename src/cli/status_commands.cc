@@ -112,7 +112,8 @@ std::string FormatGroups(const json& status, const ClusterHealth& health) {
   }
   if (waiting_count > 0) {
     text += fmt::format(
-        "\n  {} wait for the nodes {}, since other voters cannot prove their disks intact; start them, or see "
+        "\n  {} wait for the nodes {}, since other voters cannot prove their disks intact; start them on their disks, "
+        "or see "
         "`kaskade trust-disks`",
         waiting_count, FormatNodeList(awaited_nodes));
   }

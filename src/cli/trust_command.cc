@@ -94,7 +94,14 @@ Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
   const Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
   for (const GroupId group : waits.groups) KASKADE_RETURN_IF_ERROR(FindLeaf(*map, group).status());
-  if (const auto node = session.client.FindRunningNode({waits.awaited_nodes.begin(), waits.awaited_nodes.end()})) {
+  std::set<NodeId> absent_nodes;  // Without those that run on another store than the awaited one.
+  for (const GroupId group : waits.groups) {
+    for (const Member voter : map->groups[group].voters) {
+      if (waits.awaited_nodes.contains(voter.node) && (map->IsCurrent(voter) || !map->GetNode(voter.node).up))
+        absent_nodes.insert(voter.node);
+    }
+  }
+  if (const auto node = session.client.FindRunningNode({absent_nodes.begin(), absent_nodes.end()})) {
     return MakeError(StatusCode::kConditionFailed, "node {} is awaited but answers; check its log and its network",
                      *node);
   }

@@ -9,6 +9,9 @@ namespace kaskade {
 // An entry is committed once this many voters hold it durably, so a group has at least this many voters.
 inline constexpr size_t kQuorumSize = 2;
 
+// Rule O: in a row, the generation of a voter whose store an operator has given up.
+inline constexpr uint32_t kLostGeneration = 0;
+
 constexpr bool IsQuorum(size_t voter_count) { return voter_count >= kQuorumSize; }
 
 // A blocking set meets every quorum: it holds every committed entry, and nothing commits without one of its members.

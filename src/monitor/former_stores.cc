@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "map/quorum.h"
 
 namespace kaskade {
 namespace {
@@ -18,11 +19,16 @@ bool IsNamedInAnyRow(const EpochBuilder& builder, Member member) {
   return false;
 }
 
+bool IsGivenUp(const EpochBuilder& builder, Member member) {
+  return !builder.IsCurrent(member) && std::ranges::count(builder.GetLedger(member.node).former_stores,
+                                                          member.generation, &FormerStore::generation) == 0;
+}
+
 void ReplaceMember(EpochBuilder& builder, GroupId group, Member former, Member current) {
   GroupRow& row = builder.EditRow(group);
   std::ranges::replace(row.past_members, former, current);
   if (!Contains(row.voters, former)) return;
-  KASKADE_COVER("monitor: a returned store is a voter again");
+  if (current.generation != kLostGeneration) KASKADE_COVER("monitor: a returned store is a voter again");
   std::ranges::replace(row.voters, former, current);
   if (row.lineage_source == former) row.lineage_source = current;
   builder.StartTerm(group, row.primary == former ? current : row.primary);
@@ -62,12 +68,12 @@ void ReinstateReturnedStores(EpochBuilder& builder) {
 }
 
 void ForgetDeclaredStores(EpochBuilder& builder) {
-  const auto is_declared = [&](Member past) {
-    return builder.GetNode(past.node).up && !builder.IsCurrent(past) &&
-           std::ranges::count(builder.GetLedger(past.node).former_stores, past.generation, &FormerStore::generation) ==
-               0;
-  };
+  const auto is_declared = [&](Member past) { return builder.GetNode(past.node).up && IsGivenUp(builder, past); };
   for (const GroupId group : builder.GetGroupIds()) {
+    for (const Member voter : VoterSet(builder.GetRow(group).voters)) {
+      if (voter.generation != kLostGeneration && IsGivenUp(builder, voter))
+        ReplaceMember(builder, group, voter, {voter.node, kLostGeneration});
+    }
     if (std::ranges::none_of(builder.GetRow(group).past_members, is_declared)) continue;
     GroupRow& row = builder.EditRow(group);
     for (const Member past : std::vector(row.past_members)) {

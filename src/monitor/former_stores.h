@@ -14,8 +14,9 @@ void RecordFormerStore(EpochBuilder& builder, NodeId node, Sequence sequence);
 // one. A held group keeps its row, and gets the replacement in the epoch that releases it.
 void ReinstateReturnedStores(EpochBuilder& builder);
 
-// Removes from the past members each store that an operator has given up, once its node runs on another. Clients take
-// any that remains for a possible holder of the payloads that all others lack.
+// Gives kLostGeneration to each voter whose store an operator has given up, so that no peering waits for it. Removes
+// such a store from the past members once its node runs on another. Clients take any that remains for a possible holder
+// of the payloads that all others lack.
 void ForgetDeclaredStores(EpochBuilder& builder);
 
 }  // namespace kaskade

@@ -25,6 +25,7 @@ Replica::Replica(const Replica& parent, GroupId child, GroupRow row)
       download_time(parent.download_time),
       upload_time(parent.upload_time),
       log_only(parent.log_only ? std::make_unique<LogOnlyState>(*parent.log_only) : nullptr),
+      backfill_sequence(parent.backfill_sequence),
       has_joined_since_boot(parent.has_joined_since_boot),
       payload_floor(parent.payload_floor),
       diverged_lineage(parent.diverged_lineage),

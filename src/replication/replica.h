@@ -44,6 +44,8 @@ class Replica {
   // Whether the log belongs to the group's history. If not, it counts for nothing until a full catch-up.
   bool HasHistory() const { return log.lineage() == row_.lineage; }
   bool IsLogOnly() const { return log_only != nullptr; }
+  // Whether it is log-only, or would be again after a power loss.
+  bool IsLogOnlyOnDisk() const { return IsLogOnly() || context.store.GetDurableSequence() < backfill_sequence; }
   // Returns the index through which this copy may lack records.
   LogIndex GetLogOnlyIndex() const { return log_only ? log_only->start.index : 0; }
   // Rule O: whether its disk is known to hold every committed entry that it has acknowledged.
@@ -59,8 +61,13 @@ class Replica {
   // Whether a sync that this member or its log has requested is in progress.
   bool IsAwaitingSync() const;
   bool HasSerialStep(SerialStep step) const { return (context.map.settings.serial_steps & step) != 0; }
-  // False once the map shows that the store of `member` was replaced or declared lost.
-  bool MayReturn(Member member) const { return context.map.GetNode(member.node).generation <= member.generation; }
+  // Whether the map shows that the node of `member` has left that store. It may be a disk that is not mounted.
+  bool IsReplaced(Member member) const { return context.map.GetNode(member.node).generation > member.generation; }
+  // Rule O: false only once an operator has given up the store of `voter`.
+  bool MayReturn(Member voter) const {
+    if (KASKADE_PLANTED_BUG("empty_disk_ends_wait")) return !IsReplaced(voter);
+    return voter.generation != kLostGeneration;
+  }
   Incarnation GetIncarnation(Member member) const { return context.map.GetNode(member.node).incarnation; }
   // Whether the map has the `incarnation` of `node`. A map that etcd has lost may be past its epoch and lack it.
   bool KnowsBoot(NodeId node, Incarnation incarnation) const {
@@ -132,6 +139,7 @@ class Replica {
   bool may_have_copied_records = true;         // Rule C: past the commit index. See FindCopiedRecord.
   uint64_t time_floor_tag = 0;                 // Rule M: the highest tag of a TimeFloorNotice that was stored.
   std::unique_ptr<LogOnlyState> log_only;      // Null unless the copy is log-only.
+  Sequence backfill_sequence = 0;              // Covers the completion of its backfill.
   bool has_joined_since_boot = false;          // See JoinLog.
   LogIndex payload_floor = 0;                  // See SetPayloadFloor.
   std::optional<Epoch> diverged_lineage;       // Set by MarkDiverged.

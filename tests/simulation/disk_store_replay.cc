@@ -9,6 +9,7 @@
 #include "simulation/describe.h"
 #include "simulation/event_queue.h"
 #include "store/group_mark.h"
+#include "store/reserved_groups.h"
 #include "support/store/crashing_file_system.h"
 #include "support/store/store_driver.h"
 
@@ -32,7 +33,12 @@ class Replay {
     options_.blob_retention = 1s;
     for (size_t step = 0; step <= recording_.steps.size(); ++step) {
       for (const auto& [id, group] : GetImage(step).groups) {
-        LogIndex& horizon = max_purge_horizons_[id];
+        const auto [entry, is_new] = max_purge_horizons_.try_emplace(id);
+        LogIndex& horizon = entry->second;
+        // A child inherits the tombstones that its parent may still hold below an earlier, higher horizon.
+        const GroupTree tree = GetImage(step).tree;
+        if (is_new && IsPlacementGroup(id) && tree.root_count != 0 && !tree.IsRoot(id))
+          horizon = max_purge_horizons_[tree.GetParent(id)];
         horizon = std::max(horizon, group.snapshot.purge_horizon);
       }
     }

@@ -1,5 +1,6 @@
 #include "simulation/fault_injector.h"
 
+#include "base/instrumentation.h"
 #include "simulation/describe.h"
 
 namespace kaskade::simulation {
@@ -49,6 +50,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const Invariants& invariants)
   }
   if (environment_.scenario.trusts_disks) trusting_operator_.emplace(cluster);
   if (environment_.scenario.unmounts_disks) unmounted_disks_.emplace(cluster, damage_);
+  if (environment_.scenario.makes_log_only_pairs) log_only_pairs_.emplace(cluster);
+  GiveUpAwaitedStoresPeriodically();
 }
 
 void FaultInjector::ScheduleRandomFault() {
@@ -130,8 +133,9 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
     }
     case FaultKind::kWipe:
     case FaultKind::kRollBack:
-      if (kind == FaultKind::kWipe ? damage_.Wipe(node) : damage_.RollBack(node)) KillUntil(node, false, end_time);
-      return;
+      if (!(kind == FaultKind::kWipe ? damage_.Wipe(node) : damage_.RollBack(node))) return;
+      if (cluster_.rolled_back_disk && unmounted_disks_) unmounted_disks_->UnmountBesideRollback(group, id);
+      return KillUntil(node, false, end_time);
     case FaultKind::kDamageGroups:
       if (damage_.DamageGroups(node)) KillUntil(node, false, end_time);
       return;
@@ -286,6 +290,32 @@ void FaultInjector::DeclareLostPeriodically(std::vector<Member> lost) {
   environment_.Schedule(random_.DrawDuration(5ms, 500ms), [this, lost = std::move(lost)] {
     editor_.DeclareLost(lost);
     DeclareLostPeriodically(lost);
+  });
+}
+
+void FaultInjector::GiveUpAwaitedStoresPeriodically() {
+  environment_.Schedule(500ms, [this] {
+    GiveUpAwaitedStoresPeriodically();
+    if (environment_.AreFaultsActive()) return;
+    const ClusterMap& map = cluster_.GetMap();
+    std::vector<Member> lost;
+    for (const NodeProcess& process : cluster_.nodes) {
+      const DataService* service = process.IsRunning() ? process.GetNode()->GetDataService() : nullptr;
+      if (service == nullptr) continue;
+      for (const AwaitedNodes& awaited : service->ListAwaitedNodes()) {
+        if (!map.groups.Contains(awaited.group)) continue;
+        for (const Member voter : map.groups[awaited.group].voters) {
+          const bool will_return = unmounted_disks_ && unmounted_disks_->IsReturnDue(voter.node);
+          const NodeLedger& ledger = cluster_.history.GetState().GetLedger(voter.node);
+          const bool has_returned = ledger.store_id != cluster_.nodes[voter.node].GetImage().identity.store_id;
+          if (Contains(awaited.nodes, voter.node) && !map.IsCurrent(voter) && !will_return && !has_returned)
+            lost.push_back(voter);
+        }
+      }
+    }
+    if (lost.empty()) return;
+    KASKADE_COVER("operator: an awaited store is given up");
+    editor_.DeclareLost(lost);
   });
 }
 

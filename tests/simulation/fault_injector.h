@@ -5,6 +5,7 @@
 #include "simulation/cluster.h"
 #include "simulation/disk_damage.h"
 #include "simulation/history_faults.h"
+#include "simulation/log_only_pairs.h"
 #include "simulation/map_editor.h"
 #include "simulation/overriding_operator.h"
 #include "simulation/site_restore.h"
@@ -41,6 +42,8 @@ class FaultInjector {
   void RestartBeforeReplies(NodeProcess& node, TimePoint end_time);
   void DestroyVoters(GroupId group, TimePoint end_time);
   void DeclareLostPeriodically(std::vector<Member> lost);
+  // Rule O: once the faults have ended, the operator gives up each destroyed store that a primary waits for.
+  void GiveUpAwaitedStoresPeriodically();
 
   void KillUntil(Process& process, bool is_power_loss, TimePoint end_time);
   void LimitDisksUntil(NodeProcess& node, TimePoint end_time);
@@ -57,6 +60,7 @@ class FaultInjector {
   std::optional<FollowerCut> planned_cut_;
   uint32_t triggered_fault_count_ = 0;
   std::optional<HistoryFaults> history_faults_;
+  std::optional<LogOnlyPairs> log_only_pairs_;
   std::optional<SiteRestore> site_restore_;
   std::optional<TrustingOperator> trusting_operator_;
   std::optional<UnmountedDisks> unmounted_disks_;

@@ -1,9 +1,11 @@
 #include "simulation/invariants.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "map/quorum.h"
 #include "map/retained_key.h"
 #include "replication/catch_up/log_only.h"
 #include "simulation/describe.h"
@@ -77,6 +79,32 @@ void Invariants::HandleInstallSnapshot(NodeId node, GroupId group, const GroupSn
     }
     CheckCopiedRecords(node, leaf, group, snapshot);
   }
+}
+
+// Rule C: beside a log-only voter, the loss of `node` must leave a whole copy that needs no purged tombstone.
+void Invariants::HandlePurge(NodeId node, GroupId group, LogIndex purge_horizon) {
+  if (!GetRows().Contains(group) || IsLost(group) || node == cluster_.late_node) return;
+  const auto is_log_only = [&](const MemoryImage& image) {
+    return FindLogOnlyIndex(image, cluster_.FindStoredId(image, group)) != 0;
+  };
+  const auto is_log_only_voter = [&](Member voter) {
+    return cluster_.IsIntact(voter) && is_log_only(cluster_.nodes[voter.node].GetDurableImage());
+  };
+  const auto is_past_horizon = [&](const MemoryImage& image) {
+    const MemoryGroup* copy = cluster_.FindCopy(image, group);
+    return copy != nullptr && copy->snapshot.applied.index >= purge_horizon && !is_log_only(image);
+  };
+  const auto is_other_holder = [&](const NodeProcess& other) {
+    return other.GetNodeId() != node && is_past_horizon(other.GetDurableImage());
+  };
+  if (std::ranges::none_of(GetRows()[group].voters, is_log_only_voter) ||
+      std::ranges::any_of(cluster_.nodes, is_other_holder) ||
+      std::ranges::any_of(cluster_.destroyed_disks | std::views::values, is_past_horizon) ||
+      (cluster_.rolled_back_disk && is_past_horizon(cluster_.rolled_back_disk->second))) {
+    return;
+  }
+  throw Failure("early purge: n{} purges G{} through {}, which no other whole copy has applied", node, group,
+                purge_horizon);
 }
 
 void Invariants::CheckCopiedRecords(NodeId node, GroupId group, GroupId stored_id,
@@ -214,6 +242,12 @@ void Invariants::CheckEntryCopies(GroupId group, LogPosition position) const {
   if (position.index == 0 || IsLost(group)) return;
   const GroupRow& row = cluster_.GetMap().groups[group];
   const auto holds_entry = [&](Member voter) {
+    const auto held_entry = [&](const auto& disk) {
+      return disk.first.node == voter.node && HoldsEntry(cluster_.FindCopy(disk.second, group), position);
+    };
+    if (voter.generation == kLostGeneration)
+      return std::ranges::any_of(cluster_.destroyed_disks, held_entry) ||
+             (cluster_.rolled_back_disk && held_entry(*cluster_.rolled_back_disk));
     return HoldsEntry(cluster_.FindDurableGroup(voter, group), position) ||
            HoldsEntry(cluster_.FindRolledBackGroup(voter, group), position);
   };

@@ -30,6 +30,7 @@ class Invariants final : public StoreObserver {
   void HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) override;
   void HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) override;
   void HandleInstallSnapshot(NodeId node, GroupId group, const GroupSnapshot& snapshot) override;
+  void HandlePurge(NodeId node, GroupId group, LogIndex purge_horizon) override;
   void HandleDrop(NodeId node, GroupId group, const ObjectRecord& record) override {
     last_copies_.HandleDrop(node, group, record);
   }

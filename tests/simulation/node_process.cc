@@ -38,6 +38,11 @@ class ObservedStore final : public RecordingStore {
     ObserveDrops(group, [&] { RecordingStore::DeleteGroup(group); });
   }
 
+  void PurgeTombstones(GroupId group, LogIndex purge_horizon) override {
+    observer_.HandlePurge(node_, group, purge_horizon);
+    RecordingStore::PurgeTombstones(group, purge_horizon);
+  }
+
   void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override {
     observer_.HandleInstallSnapshot(node_, group, snapshot);
     ObserveDrops(group, [&] { RecordingStore::InstallSnapshot(group, snapshot); });

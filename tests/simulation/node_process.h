@@ -21,6 +21,7 @@ class StoreObserver {
   virtual void HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) = 0;
   virtual void HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) = 0;
   virtual void HandleInstallSnapshot(NodeId node, GroupId group, const GroupSnapshot& snapshot) = 0;
+  virtual void HandlePurge(NodeId node, GroupId group, LogIndex purge_horizon) = 0;
   // Called after a mutation other than ApplyEntry has removed the put `record`, with its intact payload.
   virtual void HandleDrop(NodeId node, GroupId group, const ObjectRecord& record) = 0;
   // Called after a node has handled one event.

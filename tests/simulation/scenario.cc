@@ -293,6 +293,7 @@ void FocusOnLogOnlyVoters(KeyedRandom& random, Scenario& scenario) {
        {FaultKind::kKill, FaultKind::kAppointPrimary, FaultKind::kOfferBallot, FaultKind::kCutLink})
     GetWeight(scenario, kind) = random.DrawOneOf({5, 20});
   GetWeight(scenario, FaultKind::kDamageGroups) = random.DrawOneOf({0, 10});
+  scenario.makes_log_only_pairs = scenario.node_count >= 5 && random.Fork("log-only pairs").DrawFlag(0.2);
 }
 
 // etcd is restored while at most f witnesses lose their state. The sequences that it loses would reveal rollbacks.
@@ -442,6 +443,8 @@ Scenario DrawScenario(uint32_t seed) {
     if (fork.DrawFlag(0.4)) FocusOnBallots(fork, scenario);
   }
   scenario.unmounts_disks = random.Fork("unmounted disks").DrawFlag(0.1) && !scenario.restores_etcd;
+  if (scenario.hides_rollbacks && !scenario.restores_etcd && random.Fork("unmounted beside a rollback").DrawFlag(0.3))
+    scenario.unmounts_disks = true;
   if (KeyedRandom fork = random.Fork("releases"); !scenario.restores_etcd && fork.DrawFlag(0.05))
     FocusOnReleases(fork, scenario);
   if (!scenario.restores_etcd && random.Fork("site restore").DrawFlag(0.04)) FocusOnSiteRestore(scenario);

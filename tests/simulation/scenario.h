@@ -102,8 +102,9 @@ struct Scenario {
   bool restores_site = false;
   bool upgrades_nodes = false;
   bool unmounts_disks = false;
-  uint32_t max_group_count = 0;  // Splits end there.
-  bool uses_batches = false;     // All keys are then routed, with few different hashes.
+  bool makes_log_only_pairs = false;  // See LogOnlyPairs.
+  uint32_t max_group_count = 0;       // Splits end there.
+  bool uses_batches = false;          // All keys are then routed, with few different hashes.
 };
 
 // Every scenario from this seed on splits groups.

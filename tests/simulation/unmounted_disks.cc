@@ -40,6 +40,23 @@ void UnmountedDisks::UnmountVoters() {
   }
 }
 
+void UnmountedDisks::UnmountBesideRollback(GroupId group, NodeId rolled_back_node) {
+  Environment& environment = cluster_.environment;
+  const Member voter = environment.random.DrawElement(cluster_.GetMap().groups[group].voters);
+  if (voter.node == rolled_back_node || !cluster_.IsIntact(voter)) return;
+  NodeProcess& node = cluster_.nodes[voter.node];
+  node.Kill(environment.random.DrawFlag(0.5));
+  DiskImage image = {node.GetImage(), node.GetWitnessImage()};
+  RestartNode(node, {});
+  due_nodes_.insert(voter.node);
+  environment.ScheduleAt(environment.GetFaultEnd(environment.random.DrawDuration(100ms, 2s)),
+                         [this, &node, image = std::move(image)] {
+                           due_nodes_.erase(node.GetNodeId());
+                           awaiting_registration_[node.GetNodeId()] = image;
+                           MountRegisteredNodes();
+                         });
+}
+
 void UnmountedDisks::ScheduleMount(NodeProcess& node, DiskImage image) {
   Environment& environment = cluster_.environment;
   environment.Schedule(environment.random.DrawDuration(10ms, 1s), [this, &node, image = std::move(image)] {

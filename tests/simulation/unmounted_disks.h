@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "simulation/disk_damage.h"
 
@@ -11,6 +12,11 @@ namespace kaskade::simulation {
 class UnmountedDisks {
  public:
   UnmountedDisks(Cluster& cluster, DiskDamage& damage);
+
+  // Does so for one voter of `group` on another node than `rolled_back_node`. Its disk, which may be the only one with
+  // the writes that the rollback has lost, always returns.
+  void UnmountBesideRollback(GroupId group, NodeId rolled_back_node);
+  bool IsReturnDue(NodeId node) const { return awaiting_registration_.contains(node) || due_nodes_.contains(node); }
 
  private:
   void ScheduleFault();
@@ -23,6 +29,7 @@ class UnmountedDisks {
   Cluster& cluster_;
   DiskDamage& damage_;
   std::map<NodeId, DiskImage> awaiting_registration_;
+  std::set<NodeId> due_nodes_;  // Of UnmountBesideRollback.
 };
 
 }  // namespace kaskade::simulation

@@ -135,6 +135,12 @@ std::string ExplainUnavailability(const ClusterView& view, GroupId group, const 
         GetBlockingSetSize(row), row.voters.size(), live_count, absent);
   }
   if (const std::optional<NodeId> node = view.waiting_groups.FindAwaitedNode(group)) {
+    if (!map.IsVoter(row, *node)) {
+      return fmt::format(
+          "it waits for the previous disk of node {}, since another voter cannot prove its disk intact; start that "
+          "node on it, or if it is destroyed, see `kaskade declare-lost`",
+          *node);
+    }
     return fmt::format(
         "it waits for node {}, since another voter cannot prove its disk intact; start that node, or see "
         "`kaskade trust-disks`",

@@ -24,9 +24,10 @@ bool IsValidVoterSet(const EpochBuilder& builder, const GroupRow& row, const Vot
 
 // Keeps a node's oldest store and its newest, so that the list is bounded however often a node is wiped.
 void AddPastMember(GroupRow& row, Member member) {
-  uint32_t oldest_generation = member.generation;
+  uint32_t oldest_generation = member.generation != kLostGeneration ? member.generation : UINT32_MAX;
   for (const Member past : row.past_members) {
-    if (past.node == member.node) oldest_generation = std::min(oldest_generation, past.generation);
+    if (past.node == member.node && past.generation != kLostGeneration)
+      oldest_generation = std::min(oldest_generation, past.generation);
   }
   std::erase_if(row.past_members, [&](Member past) {
     return past == member || (past.node == member.node && past.generation != oldest_generation);

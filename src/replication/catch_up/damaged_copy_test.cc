@@ -45,7 +45,7 @@ class DamagedCopyTest : public testing::TestWithParam<NodeId> {
 
   void DestroyNode1() {
     cluster_.Crash(1);
-    cluster_.CommitEpoch([](ClusterMap& map) { ++map.nodes[1].generation; });
+    cluster_.GiveUpStore(1);
   }
 
   std::string ReadFromNextPrimary() {

@@ -50,6 +50,8 @@ void CompleteLogOnlyCopy(Replica& replica) {
   state.is_complete = true;
   kLogOnlyMark.Save(replica.context.store, replica.group, state);
   replica.CountUnsyncedRepair();
+  if (KASKADE_PLANTED_BUG("report_unsynced_backfill")) return;
+  replica.backfill_sequence = replica.SyncRepairs();
 }
 
 void EraseLogOnlyMark(Store& store, GroupId group) {

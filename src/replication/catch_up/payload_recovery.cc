@@ -54,7 +54,7 @@ void PayloadRecovery::Pull(GroupId group, const ObjectRecord& record, std::funct
   Batch batch{group, {record}, ListSources(replica)};
   std::vector<NodeId> possible_holders = batch.sources;
   for (const Member voter : replica.row().voters) {
-    if (voter != context_.self && replica.MayReturn(voter)) possible_holders.push_back(voter.node);
+    if (voter != context_.self && !replica.IsReplaced(voter)) possible_holders.push_back(voter.node);
   }
   if (batch.sources.empty()) return done(possible_holders.empty());
   batch.done = [possible_holders, done = std::move(done)](const std::vector<NodeId>& denying_nodes) {

@@ -156,6 +156,42 @@ TEST_F(LogOnlyTest, KeepsTheTombstonesThatOthersPurge) {
   EXPECT_GT(ReadAsPair(3, "key99").record.position.index, kKeyCount);
 }
 
+// Node 1 is then the only other whole copy, and a past member.
+class LogOnlyPairTest : public LogOnlyTest {
+ protected:
+  LogOnlyPairTest() {
+    BlockBackfill();
+    cluster_.Crash(1);
+    cluster_.CommitEpoch([](ClusterMap& map) { map.nodes[1].evicted = true; });
+    cluster_.RunFor(2s);
+    purge_horizon_ = GetPurgeHorizon(0);
+    for (int count = 0; count < 20; ++count) Put(cluster_, "other", "value");
+    cluster_.RunFor(2s);
+    Put(cluster_, "other", "value");
+    EXPECT_EQ(cluster_.row().voters.size(), 2);
+  }
+
+  LogIndex purge_horizon_ = 0;
+};
+
+TEST_F(LogOnlyPairTest, PrimaryKeepsTombstonesUntilARestartedVoterReplies) {
+  cluster_.Crash(3);
+  cluster_.Isolate(3);
+  cluster_.Restart(3);
+  cluster_.RunFor(3s);
+  EXPECT_EQ(GetPurgeHorizon(0), purge_horizon_);
+}
+
+TEST_F(LogOnlyPairTest, PrimaryKeepsTombstonesUntilTheBackfillIsDurable) {
+  cluster_.PauseSyncs(3, 10s);
+  DropAppendsTo(kNoNode);
+  cluster_.RunFor(5s);
+  ASSERT_FALSE(IsLogOnly());
+  EXPECT_EQ(GetPurgeHorizon(0), purge_horizon_);
+  cluster_.RunFor(10s);
+  EXPECT_GT(GetPurgeHorizon(0), purge_horizon_);
+}
+
 TEST_F(LogOnlyTest, ResumesAfterARestartAndThenOnlyConfirmsReads) {
   cluster_.RunFor(5s);
   Put(cluster_, "other", "value");

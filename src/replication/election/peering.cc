@@ -269,7 +269,7 @@ DamageVerdict::Action Peering::ResolveDamagedEntry(LogEntry& entry) {
 BlobRisk Peering::AssessBlobRisk() const {
   const bool has_lost_copy =
       !had_history_ || !voters_without_history_.empty() || !damaged_reports_.empty() ||
-      !std::ranges::all_of(replica_.row().voters, [this](Member voter) { return replica_.MayReturn(voter); });
+      std::ranges::any_of(replica_.row().voters, [this](Member voter) { return replica_.IsReplaced(voter); });
   if (has_lost_copy) return BlobRisk::kAll;
   return untrusted_voters_.empty() ? BlobRisk::kNone : BlobRisk::kAbsent;
 }

@@ -104,11 +104,20 @@ TEST_P(RollbackTest, VoterThatHasCaughtUpSinceItsPowerCutIsTrusted) {
   EXPECT_EQ(ReadWithoutNode1(), "value");
 }
 
-TEST_P(RollbackTest, VoterWhoseStoreIsGoneIsNotAwaited) {
+TEST_P(RollbackTest, VoterWhoseNodeHasAnotherStoreIsAwaited) {
+  MemoryImage old_disk = WriteWithoutNode2();
+  cluster_.CutPower(0);
+  cluster_.CutPower(1);
+  cluster_.RollBack(0, std::move(old_disk));
+  cluster_.CommitEpoch([](ClusterMap& map) { ++map.nodes[1].generation; });
+  ExpectToWaitForNode1();
+}
+
+TEST_P(RollbackTest, VoterWhoseStoreIsGivenUpIsNotAwaited) {
   WriteWithoutNode2();
   cluster_.CutPower(0);
   cluster_.CutPower(1);
-  cluster_.CommitEpoch([](ClusterMap& map) { ++map.nodes[1].generation; });
+  cluster_.GiveUpStore(1);
   EXPECT_EQ(ReadWithoutNode1(), "value");
 }
 

@@ -97,11 +97,14 @@ CreditAccount::Answer CreditAccount::CheckOwnStore(SpaceUse use) const {
 
 CreditAccount::Answer CreditAccount::CheckVoter(const Progress& voter, SpaceUse use, SpaceCost cost) const {
   const Debt* debt = FindDebt(voter.member);
+  // Its process may have ended since its notice, while no monitor can mark it down.
+  const Answer denial =
+      voter.is_disconnected && !KASKADE_PLANTED_BUG("believe_ended_voter_is_full") ? Answer::kLater : Answer::kDenied;
   // Below cluster version 2, and until its first notice, a voter tells only its state.
-  if (debt == nullptr) return IsDeniedByState(use, voter.space) ? Answer::kDenied : Answer::kGranted;
+  if (debt == nullptr) return IsDeniedByState(use, voter.space) ? denial : Answer::kGranted;
   const auto& [notice, spent] = *debt->peer;
   const uint64_t credit = notice.bytes[static_cast<size_t>(use)];
-  if (credit == 0) return notice.space == SpaceState::kNormal ? Answer::kLater : Answer::kDenied;
+  if (credit == 0) return notice.space == SpaceState::kNormal ? Answer::kLater : denial;
   // One entry may exceed the credit, so that a share of any size is of use. The next use's credit covers that.
   const bool has_payload = use == SpaceUse::kNewPayload || use == SpaceUse::kPayload;
   const uint64_t bytes =

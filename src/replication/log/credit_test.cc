@@ -60,6 +60,16 @@ TEST_F(CreditTest, BurstStaysWithinTheSpaceOfTheFollowers) {
   for (const NodeId node : {1, 2}) EXPECT_GT(cluster_.GetStore(node).CountFreeBytes(), kReserveBytes / 2);
 }
 
+TEST_F(CreditTest, VotersWhoseConnectionsHaveFailedNoLongerCountAsFull) {
+  LimitFreeBytes({1, 2}, kReserveBytes / 2);
+  ASSERT_EQ(Put("new"), ReplyCode::kNoSpace);
+  for (const NodeId node : {1, 2}) {
+    cluster_.Isolate(node);
+    cluster_.DisconnectNode(0, node);
+  }
+  EXPECT_EQ(Put("new"), ReplyCode::kOverloaded);
+}
+
 TEST_F(CreditTest, NewPrimaryHasCreditWithoutAskingForIt) {
   LimitFreeBytes({0, 2}, 2 * kReserveBytes);
   cluster_.SetFilter(

@@ -78,7 +78,7 @@ DamageVerdict JudgeDamagedEntry(const Replica& replica, const std::vector<Report
     }
     // An untrusted disk may have lost the entry, or the end of a stall.
     const bool is_untrusted = Contains(doubted.untrusted, voter) && !KASKADE_PLANTED_BUG("trust_absence_of_entry");
-    if (evidence.copy == Evidence::Copy::kUnknown && replica.MayReturn(voter)) {
+    if (evidence.copy == Evidence::Copy::kUnknown && !replica.IsReplaced(voter)) {
       verdict.awaited_voters.push_back(voter);
     } else if (evidence.copy == Evidence::Copy::kUnknown || evidence.copy == Evidence::Copy::kMayHaveCounted) {
       ++holder_count;

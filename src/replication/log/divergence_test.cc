@@ -24,11 +24,16 @@ class DivergenceTest : public testing::TestWithParam<std::tuple<ReturnRole, int,
       cluster_.RunFor(1s);
     }
     for (const NodeId node : {0, 1, 2}) cluster_.CutPower(node);
-    cluster_.CommitEpoch([](ClusterMap& map) { ++map.nodes[1].generation; });
+    cluster_.GiveUpStore(1);
     for (auto& [node, backup] : backups) {
       cluster_.RollBack(node, std::move(backup));
       cluster_.Restart(node);
     }
+    cluster_.Appoint(0);
+    cluster_.RunFor(1s);
+    // Unless it has been dropped, node 1 returns as the same voter.
+    cluster_.CommitEpoch(
+        [](ClusterMap& map) { std::ranges::replace(map.groups[0].voters, Member{1, kLostGeneration}, Member{1, 1}); });
     cluster_.Appoint(0);
     cluster_.RunFor(1s);
   }

@@ -229,8 +229,9 @@ TimePoint Follower::PollTerm() {
     SendReply(AppendReply::State::kMismatched);
   }
   CheckCaughtUp();
-  const bool missing_set_toggled = (replica_.GetMissingCount() == 0) != (last_reply_.missing_count == 0) ||
-                                   replica_.IsLogOnly() != (last_reply_.missing_count >= AppendReply::kLogOnlyFlag);
+  const bool missing_set_toggled =
+      (replica_.GetMissingCount() == 0) != (last_reply_.missing_count == 0) ||
+      replica_.IsLogOnlyOnDisk() != (last_reply_.missing_count >= AppendReply::kLogOnlyFlag);
   reply_due_ = reply_due_ || (accepted_append_ && GetMarkedRowVersion() > last_reply_.marked_row_version);
   if (reply_due_ || missing_set_toggled || GetDurableMatchedIndex() > last_reply_.durable_index) {
     SendReply(AppendReply::State::kMatched);
@@ -305,17 +306,18 @@ void Follower::SendReply(AppendReply::State state, LogIndex rejected_index) {
   const LogIndex durable_index = GetDurableMatchedIndex();
   const bool names_previous_term = state == AppendReply::State::kMatched && durable_index >= log.base().index &&
                                    GetTerm(log.GetPosition(durable_index)) < replica_.row().term;
-  last_reply_ = {.header = replica_.MakeHeader(primary_incarnation_),
-                 .state = state,
-                 .durable_index = durable_index,
-                 .last = damaged != nullptr ? log.GetPosition(damaged->index() - 1) : log.last(),
-                 .detail = names_previous_term ? replica_.previous_term().value() : rejected_index,
-                 .commit_index = has_history ? log.commit_index() : 0,
-                 .durable_commit_index = has_history ? log.durable_commit_index() : 0,
-                 .marked_row_version = GetMarkedRowVersion(),
-                 .confirmation = confirmation_,
-                 .missing_count = replica_.GetMissingCount() | (replica_.IsLogOnly() ? AppendReply::kLogOnlyFlag : 0),
-                 .space = replica_.context.store.GetSpaceState()};
+  last_reply_ = {
+      .header = replica_.MakeHeader(primary_incarnation_),
+      .state = state,
+      .durable_index = durable_index,
+      .last = damaged != nullptr ? log.GetPosition(damaged->index() - 1) : log.last(),
+      .detail = names_previous_term ? replica_.previous_term().value() : rejected_index,
+      .commit_index = has_history ? log.commit_index() : 0,
+      .durable_commit_index = has_history ? log.durable_commit_index() : 0,
+      .marked_row_version = GetMarkedRowVersion(),
+      .confirmation = confirmation_,
+      .missing_count = replica_.GetMissingCount() | (replica_.IsLogOnlyOnDisk() ? AppendReply::kLogOnlyFlag : 0),
+      .space = replica_.context.store.GetSpaceState()};
   if (accepted_append_ && MakePosition(replica_.row().term, durable_index) > replica_.acknowledged()) {
     replica_.SetAcknowledgedIndex(durable_index);
   }

@@ -81,6 +81,7 @@ void Replicator::HandleReply(const AppendReply& reply) {
   progress.space = reply.space;
   progress.reply_time = replica_.now();
   progress.is_disconnected = false;
+  progress.has_replied = true;
   // A reordered reply must not pair an old missing count with a newer commit index.
   if (reply.commit_index >= progress.commit_index || reply.state != AppendReply::State::kMatched) {
     progress.commit_index = reply.commit_index;
@@ -202,7 +203,8 @@ LogIndex Replicator::ComputePurgeLimit(const Progress* ignored_member) const {
   for (const Progress& progress : members_) {
     const bool is_voter = Contains(replica_.row().voters, progress.member);
     // The second whole copy is then a past member, which must not have to give up its position when it returns.
-    if (progress.log_only_index != 0 && is_voter && replica_.row().voters.size() < kReplicaCount) return 0;
+    const bool may_be_log_only = progress.log_only_index != 0 || !progress.has_replied;
+    if (may_be_log_only && is_voter && replica_.row().voters.size() < kReplicaCount) return 0;
     // A learner without space may never catch up, and a rebuild frees more of it than the tombstones would.
     if (&progress != ignored_member && (is_voter || (progress.live && !IsStuck(progress))))
       limit = std::min(limit, progress.durable_commit_index);
@@ -355,15 +357,19 @@ bool Replicator::IsOutdatedRejection(const Progress& progress, const AppendReply
          !KASKADE_PLANTED_BUG("resend_for_each_rejection");
 }
 
+// It keeps what the member has reported of its disk.
 void Replicator::Restart(Progress& progress, Incarnation incarnation) const {
+  if (KASKADE_PLANTED_BUG("restart_forgets_log_only_voter")) progress.log_only_index = 0;
   progress = {.member = progress.member,
               .incarnation = incarnation,
               .live = progress.live,
               .has_resumed = progress.has_resumed,
               .probing = true,
               .send_now = true,
+              .has_replied = progress.has_replied,
               .next_index = replica_.log.last().index + 1,
-              .durable_commit_index = progress.durable_commit_index};
+              .durable_commit_index = progress.durable_commit_index,
+              .log_only_index = progress.log_only_index};
 }
 
 void Replicator::Rewind(Progress& progress, LogPosition last, LogIndex commit_index) const {

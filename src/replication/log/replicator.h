@@ -19,6 +19,7 @@ struct Progress {
   bool probing = false;      // `next_index` is a guess, so no entries are sent until the member confirms it.
   bool send_now = false;
   bool is_disconnected = false;  // Since its latest reply.
+  bool has_replied = false;      // To this primary, in any incarnation. Until then `log_only_index` is unknown.
   LogIndex next_index = 0;
   LogIndex admission_index = 0;  // Rule O: from the Admission of this incarnation, or 0.
 

@@ -190,7 +190,7 @@ bool Membership::HaveVotersReached(const Progress& learner) const {
 
 // A map that is older than the row may not know the voter's generation yet.
 bool Membership::MayStay(Member voter) const {
-  return !replica_.context.map.GetNode(voter.node).evicted && replica_.MayReturn(voter);
+  return !replica_.context.map.GetNode(voter.node).evicted && !replica_.IsReplaced(voter);
 }
 
 // A planned move must not lower the redundancy, so a healthy voter stays while it lacks fewer payloads than the

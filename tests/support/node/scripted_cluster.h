@@ -13,6 +13,7 @@
 
 #include "base/checksum.h"
 #include "map/ballot.h"
+#include "map/quorum.h"
 #include "memory_store/memory_store.h"
 #include "node/data/data_service.h"
 #include "support/replication/volatile_proof_memory.h"
@@ -157,6 +158,18 @@ class ScriptedCluster {
     put->payload.reset();
   }
 
+  // What `declare-lost` does for a crashed node.
+  void GiveUpStore(NodeId node) {
+    CommitEpoch([&](ClusterMap& map) {
+      std::ranges::replace(map.groups[0].voters, map.GetMember(node), Member{node, kLostGeneration});
+      if (row().primary.node == node) {
+        map.groups[0].primary.generation = kLostGeneration;
+        map.groups[0].term = Term(map.epoch);
+      }
+      ++map.nodes[node].generation;
+    });
+  }
+
   void Restart(NodeId node) {
     CommitEpoch([&](ClusterMap& map) {
       map.nodes[node] = {.generation = 1, .incarnation = Incarnation(map.epoch), .up = true, .in = true};
@@ -199,6 +212,9 @@ class ScriptedCluster {
     in_flight_.emplace(clock_.now + kNetworkDelay, Envelope{sender, MakeNodePeer(node), std::move(request)});
   }
 
+  void DisconnectNode(NodeId node, NodeId peer) {
+    hosts_.at(node)->service->HandleDisconnect(MakeNodePeer(peer), {StatusCode::kUnavailable, {}});
+  }
   void DisconnectClient(NodeId node, StatusCode cause) {
     hosts_.at(node)->service->HandleDisconnect(kClient, {cause, {}});
   }
