@@ -159,8 +159,9 @@ std::string FormatListEntry(const Arguments& arguments, const ObjectInfo& info, 
   if (arguments.json) return FormatObjectJson(info) + "\n";
   std::string entry;
   if (arguments.long_format) entry = fmt::format("{:>11}  {}  ", info.size, FormatUnixTime(info.modified_unix_us));
-  // A line break in a key must never read as a second key.
-  const bool breaks_line = !arguments.null_separated && info.key.find_first_of("\r\n") != std::string::npos;
+  // A line break or a zero byte in a key must never read as the end of that key.
+  const bool breaks_line =
+      !arguments.null_separated && info.key.find_first_of(std::string_view("\r\n\0", 3)) != std::string::npos;
   return entry + (is_terminal || breaks_line ? EscapeText(info.key) : info.key) +
          (arguments.null_separated ? '\0' : '\n');
 }
@@ -168,18 +169,27 @@ std::string FormatListEntry(const Arguments& arguments, const ObjectInfo& info, 
 Status RunList(Client& client, const Arguments& arguments) {
   const bool is_terminal = ::isatty(STDOUT_FILENO) != 0;
   ListOptions options = arguments.list;
+  Status status;
   for (uint64_t remaining_count = arguments.list_limit; remaining_count > 0;) {
     options.limit = static_cast<uint32_t>(std::min<uint64_t>(remaining_count, kListPageSize));
     const auto page = WaitForCallback<Result<ListPage>>([&](auto done) { client.List(options, done); });
     if (!page.ok()) return page.status();
     std::string text;
-    for (const ObjectInfo& info : page->objects) text += FormatListEntry(arguments, info, is_terminal);
+    for (const ObjectInfo& info : page->objects) {
+      // With -0 each entry is taken for a key, so an escaped one would name another key.
+      if (!arguments.null_separated || arguments.json || info.key.find('\0') == std::string::npos) {
+        text += FormatListEntry(arguments, info, is_terminal);
+      } else if (status.ok()) {
+        status = MakeError(StatusCode::kInvalidArgument,
+                           "-0 has omitted the keys with a zero byte, such as '{}'; use --json", EscapeText(info.key));
+      }
+    }
     KASKADE_RETURN_IF_ERROR(PrintOutput(text));
     if (!page->truncated) break;
     remaining_count -= page->objects.size();
     options.start_after = page->objects.back().key;
   }
-  return {};
+  return status;
 }
 
 }  // namespace
