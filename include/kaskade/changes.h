@@ -18,8 +18,8 @@ struct Change {
     // The stream has missed deletes in the hash range, and repeats all its objects. A key that it does not show again
     // before kRescanEnd was deleted.
     kRescan,
-    // The cluster has lost writes in the hash range, and the stream repeats all objects that are left. Their versions
-    // may be older than those that it has shown. A key that it does not show again may have been lost, not deleted.
+    // The cluster has lost writes in the hash range, or cannot prove the contrary. The stream repeats all objects that
+    // are left, maybe in older versions. A key that it does not show again may have been lost, not deleted.
     kLoss,
     kRescanEnd,  // Of a kRescan or a kLoss. Its range may be a part of theirs, if their group has split since.
   };
@@ -41,8 +41,8 @@ struct ChangePage {
 struct ChangeOptions {
   std::string prefix;
   std::string cursor;           // From GetCursor of a stream with the same prefix. Without one, all objects come first.
-  bool skips_existing = false;  // Without a cursor, it omits the writes from before its first Read instead, and may
-                                // omit any until its first current page.
+  bool skips_existing = false;  // Without a cursor, it omits the writes from before its first Read instead. A group
+                                // none of whose voters answers that Read gives kRescan.
   uint32_t page_size = 1000;    // A page ends soon after this many changes.
 };
 

@@ -65,6 +65,11 @@ SEARCHES = [
         check_source_position="false_loss",
     ),
     *define_searches("restore entries=5 terms=4 restores=1 purge=1", ignore_purge_after_request=STALE),
+    *define_searches(
+        "restore entries=5 terms=5 restores=1 drop=1",
+        accept_unknown_request=STALE,
+        accept_dropped_ends_without_request=STALE,
+    ),
     *define_searches("restore entries=6 terms=5 restores=2", is_long=True),
 ]
 

@@ -66,7 +66,7 @@ struct State {
 #define MUTANTS(X) \
   X(none) X(accept_unchecked_page) X(ignore_term_ends) X(ignore_requests_of_lower_term) X(ignore_records_before_source) \
   X(ignore_contradiction) X(ignore_shorter_pair) X(confirm_undecided_pair) X(decide_by_applied_term) X(check_source_position) \
-  X(ignore_purge_after_request)
+  X(ignore_purge_after_request) X(accept_unknown_request) X(accept_dropped_ends_without_request)
 // clang-format on
 #define DECLARE(name) name,
 #define QUOTE(name) #name,
@@ -82,15 +82,17 @@ bool Contradicts(Position source, Position applied) {
   return applied.term > source.term ? applied.index <= source.index : applied.index >= source.index;
 }
 
-// FeedPageServer::CheckSource, on a voter that has applied `applied_index`. It knows the last request of each term, and
-// the newest record of each key, apart from a tombstone through `purge_horizon`.
-bool HasForked(const History& history, int applied_index, int purge_horizon, const Cursor& cursor) {
+// FeedPageServer::CheckSource, on a voter that has applied `applied_index`. It knows the last request of each term
+// after `dropped_term`, and the newest record of each key, apart from a tombstone through `purge_horizon`.
+bool HasForked(const History& history, int applied_index, int purge_horizon, int dropped_term, const Cursor& cursor) {
   const Position request = MUTATED(check_source_position) ? cursor.source : cursor.last_request;
   bool is_present = request.index == 0 || MUTATED(ignore_term_ends);
-  bool has_unseen_request = false;
+  is_present |= request.term <= dropped_term && MUTATED(accept_unknown_request);
+  bool has_unseen_request = request.index == 0 && dropped_term != 0 && !MUTATED(accept_dropped_ends_without_request);
   for (int index = 1; index <= applied_index; ++index) {
     if (index != applied_index && history.terms[index] == history.terms[index - 1]) continue;
     const Position end = history.GetLastRequest(index);
+    if (end.term <= dropped_term) continue;
     is_present |= end.term == request.term && end.index >= request.index;
     has_unseen_request |= end.index > request.index && end.term < cursor.source.term;
   }
@@ -110,15 +112,18 @@ void ResetAfterLoss(State& state) {
 }
 
 // FeedCursor::HandlePage. A pushed page is not checked.
-void HandlePage(State& state, int applied_index, int through_index, int purge_horizon, bool is_pushed) {
+void HandlePage(State& state, int applied_index, int through_index, int purge_horizon, bool is_pushed,
+                int dropped_term = 0) {
   const History& history = state.history;
   Cursor& cursor = state.cursor;
   const Position applied = history.GetPosition(applied_index);
   const Position last_request = history.GetLastRequest(applied_index);
   const bool needs_check = cursor.source.index != 0 && applied.term > cursor.source.term;
   if (Contradicts(cursor.source, applied) ||
-      (needs_check && !is_pushed && HasForked(history, applied_index, purge_horizon, cursor))) {
-    return ResetAfterLoss(state);
+      (needs_check && !is_pushed && HasForked(history, applied_index, purge_horizon, dropped_term, cursor))) {
+    if (dropped_term != 0) cursor = {};  // The loss may be false.
+    if (dropped_term == 0) ResetAfterLoss(state);
+    return;
   }
   if (needs_check && is_pushed && last_request != cursor.last_request && !MUTATED(accept_unchecked_page)) return;
   if (applied < cursor.source) return;
@@ -196,6 +201,12 @@ struct RestoreModel {
       step({"push_page(%d)", Byte(applied_index)}, [&](State& next) {
         HandlePage(next, applied_index, applied_index, /*purge_horizon=*/0, /*is_pushed=*/true);
       });
+      for (int dropped_term = 1; drops_term_ends && dropped_term < history.terms[applied_index - 1]; ++dropped_term) {
+        step({"query_page(%d) without the term ends through %d", Byte(applied_index), Byte(dropped_term)},
+             [&](State& next) {
+               HandlePage(next, applied_index, applied_index, /*purge_horizon=*/0, /*is_pushed=*/false, dropped_term);
+             });
+      }
       for (int through_index = 0; through_index <= applied_index; ++through_index) {
         for (int purge_horizon = 0; purge_horizon <= (has_purges ? applied_index : 0); ++purge_horizon) {
           step(
@@ -221,7 +232,7 @@ struct RestoreModel {
   }
 
   int entry_count, term_count, restore_count;
-  bool has_purges;
+  bool has_purges, drops_term_ends;
 };
 
 }  // namespace
@@ -230,7 +241,7 @@ int main(int argument_count, char** argument_values) {
   Arguments arguments(argument_count, argument_values);
   const RestoreModel model{std::min(arguments.TakeInteger("entries", 4), kMaxLogSize),
                            arguments.TakeInteger("terms", 3), arguments.TakeInteger("restores", 1),
-                           arguments.TakeInteger("purge", 0) != 0};
+                           arguments.TakeInteger("purge", 0) != 0, arguments.TakeInteger("drop", 0) != 0};
   for (size_t index = 0; index < std::size(kMutantNames); ++index) {
     if (arguments.TakeMutant(kMutantNames[index])) mutant = Mutant(index);
   }

@@ -21,7 +21,8 @@ Result<IndexStatusReply> TakeReply(AdminClient& client, const Config& config, co
   if (reply->second.code == ReplyCode::kOverloaded)
     return make_error(fmt::format("index server {} is overloaded", server));
   if (reply->second.code != ReplyCode::kOk) {
-    return make_error(fmt::format("index server {} has no map of cluster version 2 or later", server));
+    return make_error(
+        fmt::format("index server {} has no map of cluster version 2 or later, or its disk hangs", server));
   }
   const uint32_t slice_count = GetSliceCount(config.index_servers.size());
   if (reply->second.slice != GetSliceRange(map, server % slice_count, slice_count)) {

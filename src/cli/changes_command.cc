@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/base64.h"
@@ -13,12 +14,12 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/object_format.h"
+#include "cli/recreated_buckets.h"
 #include "cli/s3_location.h"
 #include "client/library/client_loop.h"
 #include "gateway/layout.h"
 #include "gateway/s3_request.h"
 #include "gateway/versions/version_keys.h"
-#include "kaskade/blocking.h"
 #include "kaskade/changes.h"
 #include "wire/key_access.h"
 
@@ -44,6 +45,7 @@ struct Options {
 struct SavedCursor {
   std::string target;
   std::string stream_cursor;
+  Extension<std::vector<RecreatedBuckets::NewestBucket>> buckets;
 };
 
 struct Selection {
@@ -81,10 +83,10 @@ Result<PeerId> ChooseIdentity(const std::string& config_path, const Selection& s
 }
 
 // Returns an empty cursor if the file does not exist yet.
-Result<std::string> LoadCursor(const Options& options) {
+Result<SavedCursor> LoadCursor(const Options& options) {
   std::error_code error;
   if (options.cursor_file.empty() || (!std::filesystem::exists(options.cursor_file, error) && !error)) {
-    return std::string();
+    return SavedCursor();
   }
   const Result<std::string> text = ReadFile(options.cursor_file, kMaxCursorFileSize);
   if (!text.ok()) return text.status();
@@ -97,7 +99,7 @@ Result<std::string> LoadCursor(const Options& options) {
     return MakeError(StatusCode::kInvalidArgument, "the cursor in {} is for '{}', and not for '{}'",
                      options.cursor_file, EscapeText(saved->target), EscapeText(options.target));
   }
-  return std::move(saved->stream_cursor);
+  return *std::move(saved);
 }
 
 Status FlushOutput() {
@@ -112,8 +114,9 @@ void PrintLine(const std::string& line) {
 
 std::string DumpJson(const Json& json) { return json.dump(-1, ' ', true, Json::error_handler_t::replace); }
 
-Status SaveCursor(const Options& options, const std::string& stream_cursor) {
-  const std::string text = EncodeBase64(Encode(SavedCursor{options.target, stream_cursor}));
+Status SaveCursor(const Options& options, const std::string& text) {
+  // A power loss must not keep the cursor without the lines before it. A pipe or a terminal has nothing to sync.
+  if (::fsync(STDOUT_FILENO) != 0 && errno != EINVAL) return MakeErrnoError("sync the standard output");
   if (!options.prints_cursor) return ReplaceFile(options.cursor_file, text + "\n", 0644);
   PrintLine(options.json ? DumpJson({{"change", "cursor"}, {"cursor", text}}) : "cursor " + text);
   return FlushOutput();
@@ -123,9 +126,7 @@ void PrintS3Change(const Change& change, const Options& options, const Selection
   const ObjectInfo& info = change.object;
   const auto [bucket, key] = gateway::ParseObjectKey(info.key);
   if (!key.starts_with(selection.s3_key_prefix)) return;
-  const std::optional<gateway::ObjectRecord> record =
-      gateway::HasRecord(info) ? Decode<gateway::ObjectRecord>(info.metadata.at(gateway::kRecordName)) : std::nullopt;
-  const bool is_put = change.kind == Change::Kind::kPut && !(record && record->placeholder);
+  const bool is_put = change.kind == Change::Kind::kPut && IsVisibleS3Object(info);
   const char* kind = is_put ? "put" : "delete";
   const std::string url = fmt::format("{}{}/{}", kS3Scheme, bucket.name, key);
   if (!options.json) return PrintLine(fmt::format("{} {}", kind, EscapeText(url)));
@@ -139,7 +140,7 @@ void PrintS3Change(const Change& change, const Options& options, const Selection
   if (is_put) json["modified_unix_us"] = info.modified_unix_us;
   if (is_put && gateway::IsPointer(info))
     json["version_id"] = gateway::FormatVersionId(gateway::FindVersionId(info).value());
-  if (is_put && record) {
+  if (const std::optional<gateway::ObjectRecord> record = DecodeS3Record(info); is_put && record) {
     json["size"] = record->content.size;
     json["etag"] = gateway::FormatEtag(record->content, record->part_count);
   }
@@ -165,37 +166,88 @@ void PrintChange(const Change& change, const Options& options, const Selection& 
   PrintLine(DumpJson(json));
 }
 
-Status PrintStream(ChangeStream& stream, const Options& options, const Selection& selection) {
-  const bool saves_cursor = options.prints_cursor || !options.cursor_file.empty();
-  std::string saved_cursor;
-  TimePoint next_save_time = ReadSystemClock().now + 1s;
-  while (true) {
-    const auto page = WaitForCallback<Result<ChangePage>>([&](auto done) { stream.Read(std::move(done)); });
-    if (page.ok()) {
-      for (const Change& change : page->changes) PrintChange(change, options, selection);
+class StreamPrinter {
+ public:
+  StreamPrinter(Client& client, ChangeStream& stream, const Options& options, const Selection& selection,
+                RecreatedBuckets buckets)
+      : client_(client), stream_(stream), options_(options), selection_(selection), buckets_(std::move(buckets)) {}
+
+  Status PrintStream() {
+    while (true) {
+      std::future<Result<ChangePage>> read = StartRead();
+      // While a group is unavailable, a read lasts until the next change.
+      if (!next_cursor_.empty() && read.wait_for(next_save_time_ - ReadSystemClock().now) != std::future_status::ready)
+        KASKADE_RETURN_IF_ERROR(SaveNextCursor());
+      Result<ChangePage> page = read.get();
+      if (page.ok()) KASKADE_RETURN_IF_ERROR(PrintPage(page->changes));
+      const bool is_last = page.ok() ? page->is_current && !options_.follows : !ShouldRetry(page.status());
+      const bool is_due = is_last || ReadSystemClock().now >= next_save_time_;
+      // After a full page the next one is usually near, and a cursor may have megabytes.
+      const bool is_partial = page.ok() && !page->changes.empty() && page->changes.size() < ChangeOptions().page_size;
+      if (is_due || is_partial) EncodeNextCursor();
+      if (is_due) KASKADE_RETURN_IF_ERROR(SaveNextCursor());
+      if (is_last) return page.status();
+      if (!page.ok()) ReportWait(page.status());
     }
-    KASKADE_RETURN_IF_ERROR(FlushOutput());
-    const bool is_last =
-        page.ok() ? page->is_current && !options.follows : !options.follows || page.code() != StatusCode::kUnavailable;
-    if (saves_cursor && (is_last || ReadSystemClock().now >= next_save_time)) {
-      std::string cursor = stream.GetCursor();
-      if (cursor != saved_cursor) KASKADE_RETURN_IF_ERROR(SaveCursor(options, cursor));
-      next_save_time = ReadSystemClock().now + 1s * (1 + cursor.size() / kSavedBytesPerSecond);
-      saved_cursor = std::move(cursor);
-    }
-    if (is_last) return page.status();
-    if (page.ok()) continue;
-    fmt::print(stderr, "Still waiting: {}\n", page.status().message());
+  }
+
+ private:
+  bool ShouldRetry(const Status& status) const { return options_.follows && status.code() == StatusCode::kUnavailable; }
+
+  static void ReportWait(const Status& cause) {
+    fmt::print(stderr, "Still waiting: {}\n", cause.message());
     sleep(1);
   }
-}
+
+  std::future<Result<ChangePage>> StartRead() {
+    const auto promise = std::make_shared<std::promise<Result<ChangePage>>>();
+    std::future<Result<ChangePage>> future = promise->get_future();
+    stream_.Read([promise](Result<ChangePage> page) { promise->set_value(std::move(page)); });
+    return future;
+  }
+
+  Status PrintPage(std::vector<Change>& changes) {
+    while (!options_.json) {
+      const Status status = buckets_.RemoveSupersededDeletes(client_, changes);
+      if (status.ok()) break;
+      if (!ShouldRetry(status)) return status;
+      ReportWait(status);
+    }
+    for (const Change& change : changes) PrintChange(change, options_, selection_);
+    return FlushOutput();
+  }
+
+  // Requires: no read is running, and all pages are printed.
+  void EncodeNextCursor() {
+    if (!options_.prints_cursor && options_.cursor_file.empty()) return;
+    SavedCursor cursor{options_.target, stream_.GetCursor()};
+    if (auto buckets = buckets_.ListBuckets(); !buckets.empty()) cursor.buckets.emplace() = std::move(buckets);
+    next_cursor_ = Encode(cursor);
+  }
+
+  Status SaveNextCursor() {
+    next_save_time_ = ReadSystemClock().now + 1s * (1 + next_cursor_.size() / kSavedBytesPerSecond);
+    if (next_cursor_ != saved_cursor_) KASKADE_RETURN_IF_ERROR(SaveCursor(options_, EncodeBase64(next_cursor_)));
+    saved_cursor_ = std::exchange(next_cursor_, {});
+    return {};
+  }
+
+  Client& client_;
+  ChangeStream& stream_;
+  const Options& options_;
+  const Selection& selection_;
+  RecreatedBuckets buckets_;
+  std::string saved_cursor_;
+  std::string next_cursor_;  // Empty, or of the output so far or an earlier part of it.
+  TimePoint next_save_time_ = ReadSystemClock().now + 1s;
+};
 
 Status PrintChanges(const CommandLine& command_line, const Options& options) {
   const Result<std::string> config_path = command_line.GetConfigPath();
   KASKADE_RETURN_IF_ERROR(config_path.status());
   const Result<Selection> selection = ParseTarget(options.target);
   KASKADE_RETURN_IF_ERROR(selection.status());
-  Result<std::string> cursor = LoadCursor(options);
+  const Result<SavedCursor> cursor = LoadCursor(options);
   KASKADE_RETURN_IF_ERROR(cursor.status());
   const Result<PeerId> identity = ChooseIdentity(*config_path, *selection);
   KASKADE_RETURN_IF_ERROR(identity.status());
@@ -203,9 +255,10 @@ Status PrintChanges(const CommandLine& command_line, const Options& options) {
   const Result<std::unique_ptr<Client>> client = OpenClientAs(*identity, *config_path, {.timeout = timeout});
   KASKADE_RETURN_IF_ERROR(client.status());
   const Result<std::unique_ptr<ChangeStream>> stream =
-      ChangeStream::Open(**client, {selection->native_prefix, *std::move(cursor), options.skips_existing});
+      ChangeStream::Open(**client, {selection->native_prefix, cursor->stream_cursor, options.skips_existing});
   KASKADE_RETURN_IF_ERROR(stream.status());
-  return PrintStream(**stream, options, *selection);
+  RecreatedBuckets buckets(cursor->buckets ? *cursor->buckets : std::vector<RecreatedBuckets::NewestBucket>());
+  return StreamPrinter(**client, **stream, options, *selection, std::move(buckets)).PrintStream();
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "client/operations/put_request.h"
 #include "client/operations/read_operation.h"
 #include "client/operations/restart_limit.h"
+#include "client/operations/routed_listing.h"
 #include "client/operations/write_operation.h"
 #include "client/transfer_handles.h"
 #include "map/ballot.h"
@@ -106,6 +107,12 @@ class ClientCoreImpl final : public ClientCore {
           MakeError(StatusCode::kInvalidArgument, "prefix, start_after or delimiter exceeds {} bytes", kMaxKeySize);
     }
     if (!status.ok()) return context_->DeferCallback(std::move(done), status);
+    if (NeedsRoutedListing(options.prefix, delimiter)) {
+      const auto list_keys = [this](ListOptions step, Callback<Result<ListPage>> handle_page) {
+        ListDelimited(std::move(step), {}, std::move(handle_page));
+      };
+      return ListRoutedKeys(list_keys, std::move(options), std::move(delimiter), std::move(done));
+    }
     if (context_->options.index_server_count != 0 && !options.hash && !options.bypasses_index) {
       return context_->StartOperation(
           std::make_shared<IndexedListOperation>(*context_, std::move(options), std::move(delimiter), std::move(done)));
@@ -145,7 +152,7 @@ class ClientCoreImpl final : public ClientCore {
   }
 
   void ReadChanges(std::shared_ptr<ChangeStreamState> stream, Callback<Result<ChangePage>> done) override {
-    context_->StartOperation(std::make_shared<ChangeOperation>(*context_, std::move(stream), std::move(done)));
+    ChangeOperation::StartRead(*context_, stream, std::move(done));
   }
 
   std::shared_ptr<Upload> StartUpload(std::string key) override {

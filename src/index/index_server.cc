@@ -57,7 +57,7 @@ void IndexServer::AcceptRequest(PeerId client, Message&& message) {
     if (code == ReplyCode::kOverloaded) ++counters_.refusal_count;
     network_.Send(client, *MakeRefusal(message, code));
   };
-  if (!follower_ || !GetExitStatus().ok()) return refuse(ReplyCode::kNotServing);
+  if (!follower_ || !GetExitStatus().ok() || IsStoreStalled()) return refuse(ReplyCode::kNotServing);
   if (listing != nullptr && !MayAccessKey(client, map_, listing->prefix)) return refuse(ReplyCode::kDenied);
   if (listing != nullptr && listing->slice != follower_->GetSlice()) {
     LogDroppedMessage(client, "it expects another slice, so its setting index_servers differs", clock_.now);
@@ -77,7 +77,7 @@ void IndexServer::AcceptRequest(PeerId client, Message&& message) {
 
 void IndexServer::StartFollower() {
   if (const std::optional<HashRange> slice = GetSliceRange(map_, options_.slice, options_.slice_count)) {
-    follower_.emplace(clock_, network_, options_, map_, *slice, writer_);
+    follower_.emplace(clock_, network_, options_, map_, map_cache_, *slice, writer_);
   } else {
     exit_status_ =
         MakeError(StatusCode::kInvalidArgument, "{} initial groups are too few for the {} slices of index_servers",
@@ -112,7 +112,14 @@ TimePoint IndexServer::Poll() {
     if (!is_written && !KASKADE_PLANTED_BUG("index_scans_before_write")) break;
     released_scans_.front().start();
   }
-  return delayed_requests_.empty() ? next_time : std::min(next_time, delayed_requests_.front().first);
+  return std::min({next_time, ExpireScans(), delayed_requests_.empty() ? kNever : delayed_requests_.front().first});
+}
+
+// A client waits for a server as long as that answers any request, if only with a refusal.
+TimePoint IndexServer::ExpireScans() {
+  if (!IsStoreStalled()) return scan_count_ == 0 ? kNever : store_deadline_;
+  for (auto& [id, scan] : std::exchange(scan_clients_, {})) network_.Send(scan.client, std::move(scan.refusal));
+  return kNever;
 }
 
 void IndexServer::ReleaseRequest(Request&& request) {
@@ -139,7 +146,8 @@ void IndexServer::ReleaseListing(const Request& request, IndexListRequest&& body
                                             .tail_keys = follower_->ListTailKeys(body.prefix, body.start_key)});
   query->request = std::move(body);
   for (const HashRange range : omitted_ranges) query->omitted_ranges.AddRange(range, StaleRanges::kAllGenerations);
-  ScheduleScan(request.client, [this, query, header, ranges = std::move(omitted_ranges)]() -> Result<Message> {
+  ScanClient client{request.client, IndexListReply{{header.tag, ReplyCode::kNotServing}}};
+  ScheduleScan(std::move(client), [this, query, header, ranges = std::move(omitted_ranges)]() -> Result<Message> {
     Result<IndexPage> page = ScanPage(store_, options_, std::move(*query));
     KASKADE_RETURN_IF_ERROR(page.status());
     if (!KASKADE_PLANTED_BUG("index_hides_omitted_groups")) page->omitted_ranges = ranges;
@@ -153,17 +161,20 @@ void IndexServer::ReleaseStatus(const Request& request, const IndexStatusRequest
                          .group_count = static_cast<uint32_t>(follower_->GetGroupCount()),
                          .omitted_group_count = static_cast<uint32_t>(follower_->GetOmittedCount()),
                          .has_stale_rows = !writer_.GetStaleRanges()->IsEmpty()};
-  ScheduleScan(request.client, [this, reply, first_bucket = body.first_bucket]() mutable -> Result<Message> {
+  ScanClient client{request.client, IndexStatusReply{body.tag, ReplyCode::kNotServing}};
+  ScheduleScan(std::move(client), [this, reply, first_bucket = body.first_bucket]() mutable -> Result<Message> {
     if (first_bucket) KASKADE_RETURN_IF_ERROR(ScanUsage(store_, options_, *first_bucket, reply));
     return Message(std::move(reply));
   });
 }
 
-void IndexServer::ScheduleScan(PeerId client, std::function<Result<Message>()> scan) {
-  ++scan_count_;
+void IndexServer::ScheduleScan(ScanClient client, std::function<Result<Message>()> scan) {
+  if (scan_count_++ == 0) store_deadline_ = clock_.now + options_.store_timeout;
+  scan_clients_.emplace(++last_scan_id_, std::move(client));
   const auto reply = std::make_shared<Result<Message>>(Message());
-  const auto send_reply = [this, client, reply, start_time = clock_.now] {
+  const auto send_reply = [this, id = last_scan_id_, reply, start_time = clock_.now] {
     --scan_count_;
+    store_deadline_ = clock_.now + options_.store_timeout;
     if (!reply->ok()) {
       exit_status_ = reply->status();
       return;
@@ -172,7 +183,7 @@ void IndexServer::ScheduleScan(PeerId client, std::function<Result<Message>()> s
       counters_.scan_time += clock_.now - start_time;
       counters_.tail_key_count += listing->page.tail_keys.size();
     }
-    network_.Send(client, std::move(**reply));
+    if (const auto waiting = scan_clients_.extract(id)) network_.Send(waiting.mapped().client, std::move(**reply));
   };
   const auto start = [this, reply, send_reply, scan = std::move(scan)]() mutable {
     runner_.RunScan([reply, scan = std::move(scan)] { *reply = scan(); }, send_reply);

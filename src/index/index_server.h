@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <variant>
 
@@ -51,13 +52,21 @@ class IndexServer final : public Actor {
     std::function<void()> start;
   };
 
+  struct ScanClient {
+    PeerId client;
+    Message refusal;
+  };
+
   void StartFollower();
   void AcceptRequest(PeerId client, Message&& message);
   void ReleaseRequest(Request&& request);
   void ReleaseListing(const Request& request, IndexListRequest&& body);
   void ReleaseStatus(const Request& request, const IndexStatusRequest& body);
   // Runs `scan` once the writes so far are in the store, and sends the reply that it returns.
-  void ScheduleScan(PeerId client, std::function<Result<Message>()> scan);
+  void ScheduleScan(ScanClient client, std::function<Result<Message>()> scan);
+  bool IsStoreStalled() const { return scan_count_ != 0 && clock_.now >= store_deadline_; }
+  // Refuses the requests of all scans if the store has stalled. Returns when to call it again.
+  TimePoint ExpireScans();
 
   const Clock& clock_;
   Network& network_;
@@ -80,6 +89,9 @@ class IndexServer final : public Actor {
   std::deque<std::pair<TimePoint, Request>> delayed_requests_;
   std::deque<ReleasedScan> released_scans_;
   size_t scan_count_ = 0;  // Released or running.
+  uint64_t last_scan_id_ = 0;
+  std::map<uint64_t, ScanClient> scan_clients_;  // By ID, of those that have not been refused.
+  TimePoint store_deadline_;                     // For the end of any scan.
   Counters counters_;
   Status exit_status_;
 };

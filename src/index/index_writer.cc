@@ -35,9 +35,13 @@ std::vector<FeedCursor> IndexWriter::AssignRanges(std::span<const HashRange> ran
       for (FeedCursor& cursor : overlapping) cursor = stored.cursor.MakeChild(cursor.range);
       if (overlapping.size() > 1) SplitCursor(range, overlapping);
     } else {
-      // The map lacks a split that the store has.
+      // The store has the groups of another history. All its rows of `range` become stale, also outside the slice.
       RemoveCursor(range);
-      for (FeedCursor& cursor : overlapping) AddStep(cursor = {cursor.range}, {.reset = FeedReset::kLoss});
+      const FeedStep loss{.reset = FeedReset::kLoss};
+      for (FeedCursor& cursor : overlapping) AddStep(cursor = {cursor.range}, loss);
+      const HashRange own_range{overlapping.front().range.first, overlapping.back().range.last};
+      if (range.first < own_range.first) AddStep({{range.first, own_range.first - 1}}, loss);
+      if (range.last > own_range.last) AddStep({{own_range.last + 1, range.last}}, loss);
     }
   }
   return cursors;

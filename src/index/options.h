@@ -48,6 +48,8 @@ struct IndexOptions {
 
   uint32_t max_request_count = 4096;
   uint32_t max_scan_count = 256;  // Of those requests, the ones whose groups are confirmed.
+  // Rule I4. If scans wait and none ends for this long, the server refuses all requests as one that does not serve.
+  Duration store_timeout = 1s;
   // A scan ends after it has passed this many rows. A seek counts as 16.
   uint32_t max_scan_row_count = 65536;
   size_t max_page_bytes = size_t{2} << 20;

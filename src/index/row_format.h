@@ -15,13 +15,18 @@
 namespace kaskade {
 
 // A server deletes a store of another version, and copies its slice again.
-inline constexpr uint32_t kIndexFormatVersion = 1;
+inline constexpr uint32_t kIndexFormatVersion = 2;
 
 // The first byte of a key.
-inline constexpr std::string_view kCursorSpace = "c";  // And the encoded hash range; a StoredCursor.
-inline constexpr std::string_view kHeaderKey = "h";    // An IndexHeader.
-inline constexpr std::string_view kObjectSpace = "o";  // And the object's key; see EncodeObjectRow.
-inline constexpr std::string_view kUsageSpace = "u";   // And the bucket's name; a StoredUsage.
+inline constexpr std::string_view kCursorSpace = "c";    // And the encoded hash range; a StoredCursor.
+inline constexpr std::string_view kHeaderKey = "h";      // An IndexHeader.
+inline constexpr std::string_view kObjectSpace = "o";    // And the object's key; see EncodeObjectRow.
+inline constexpr std::string_view kUsageSpace = "u";     // And the bucket's name; a StoredUsage.
+inline constexpr std::string_view kWriteCountKey = "n";  // The number of the latest write.
+// Rule I1. Each write adds the *mark* with its encoded number, and deletes the previous one. So a store that has lost
+// some writes and kept a later one has two marks, or lacks the origin, which only its first write adds.
+inline constexpr std::string_view kWriteMarkSpace = "w";
+inline constexpr std::string_view kOriginKey = kWriteMarkSpace;
 
 // Rule I1. Each reset of a cursor starts a new generation of the whole store.
 using Generation = uint64_t;

@@ -42,7 +42,7 @@ class RowStore {
 
   // Requires: `keys` are sorted.
   virtual Result<std::vector<std::optional<std::string>>> ReadRows(std::span<const std::string> keys) = 0;
-  // Atomic, and not synced: a crash keeps the first calls and loses the others.
+  // Atomic, and not synced. A power loss or damage may drop any calls, not only the last ones.
   virtual Status WriteRows(std::span<const RowWrite> writes) = 0;
   // The iterator ends before `end_key`.
   virtual std::unique_ptr<RowIterator> OpenIterator(std::string end_key) = 0;

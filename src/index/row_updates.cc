@@ -1,6 +1,7 @@
 #include "index/row_updates.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/instrumentation.h"
 #include "base/log.h"
@@ -11,6 +12,48 @@ namespace {
 
 Status MakeMalformedError(std::string_view kind) {
   return MakeError(StatusCode::kCorrupted, "a stored {} is malformed", kind);
+}
+
+std::string MakeWriteMark(uint64_t write_number) { return MakeRowKey(kWriteMarkSpace, Encode(write_number)); }
+
+// Returns the number of the latest write, or 0.
+Result<uint64_t> ReadWriteCount(RowStore& store) {
+  const auto values = store.ReadRows(std::array{std::string(kWriteCountKey)});
+  KASKADE_RETURN_IF_ERROR(values.status());
+  const std::optional<uint64_t> count = values->front() ? Decode<uint64_t>(*values->front()) : 0;
+  if (!count) return MakeMalformedError("count of writes");
+  return *count;
+}
+
+// Returns the first `max_count` keys from `start_key` on.
+Result<std::vector<std::string>> ListRowKeys(RowStore& store, std::string_view start_key, size_t max_count) {
+  std::vector<std::string> keys;
+  const std::unique_ptr<RowIterator> iterator = store.OpenIterator(MakePrefixEnd(std::string(kWriteMarkSpace)));
+  for (auto row = iterator->Seek(start_key); row && keys.size() < max_count; row = iterator->Next()) {
+    keys.emplace_back(row->key);
+  }
+  KASKADE_RETURN_IF_ERROR(iterator->GetStatus());
+  return keys;
+}
+
+// Rule I1: fails if a cursor may be past rows that the store has lost.
+Status CheckWriteMarks(RowStore& store) {
+  const Result<uint64_t> write_count = ReadWriteCount(store);
+  KASKADE_RETURN_IF_ERROR(write_count.status());
+  const Result<std::vector<std::string>> marks = ListRowKeys(store, kWriteMarkSpace, 3);
+  KASKADE_RETURN_IF_ERROR(marks.status());
+  if (KASKADE_PLANTED_BUG("index_ignores_lost_writes")) return {};
+  if (*marks == std::vector{std::string(kOriginKey), MakeWriteMark(*write_count)}) return {};
+  return MakeError(StatusCode::kCorrupted, "the index has write {}, but has lost earlier ones", *write_count);
+}
+
+Status WriteWithMark(RowStore& store, std::vector<RowWrite> writes) {
+  const Result<uint64_t> write_count = ReadWriteCount(store);
+  KASKADE_RETURN_IF_ERROR(write_count.status());
+  writes.push_back({MakeWriteMark(*write_count), std::nullopt});
+  writes.push_back({MakeWriteMark(*write_count + 1), std::string()});
+  writes.push_back({std::string(kWriteCountKey), Encode(*write_count + 1)});
+  return store.WriteRows(writes);
 }
 
 // Collects changes of object rows, and writes them with the new totals of their buckets.
@@ -56,7 +99,7 @@ class RowTransaction {
       usage->byte_count += difference.byte_count;
       AddWrite(key, usage->row_count == 0 ? std::nullopt : std::optional(Encode(*usage)));
     }
-    return writes_.empty() ? Status() : store_.WriteRows(writes_);
+    return writes_.empty() ? Status() : WriteWithMark(store_, std::exchange(writes_, {}));
   }
 
  private:
@@ -86,7 +129,11 @@ Result<StoredIndex> LoadIndex(RowStore& store, const std::string& cluster_id) {
   const auto values = store.ReadRows(std::array{std::string(kHeaderKey)});
   KASKADE_RETURN_IF_ERROR(values.status());
   if (!values->front()) {
-    KASKADE_RETURN_IF_ERROR(WriteHeader(store, index.header));
+    const Result<std::vector<std::string>> keys = ListRowKeys(store, "", 1);
+    KASKADE_RETURN_IF_ERROR(keys.status());
+    if (!keys->empty()) return Status(StatusCode::kCorrupted, "the index has rows, but has lost its header");
+    KASKADE_RETURN_IF_ERROR(
+        WriteWithMark(store, {{std::string(kOriginKey), ""}, {std::string(kHeaderKey), Encode(index.header)}}));
     return index;
   }
   const std::optional<IndexHeader> header = Decode<IndexHeader>(*values->front());
@@ -97,6 +144,7 @@ Result<StoredIndex> LoadIndex(RowStore& store, const std::string& cluster_id) {
     return MakeError(StatusCode::kInvalidArgument, "the index belongs to cluster_id '{}', not to '{}'",
                      EscapeText(header->cluster_id), EscapeText(cluster_id));
   }
+  KASKADE_RETURN_IF_ERROR(CheckWriteMarks(store));
   index.header = *header;
   const std::unique_ptr<RowIterator> iterator = store.OpenIterator(MakePrefixEnd(std::string(kCursorSpace)));
   for (auto row = iterator->Seek(kCursorSpace); row; row = iterator->Next()) {
@@ -155,7 +203,7 @@ Result<std::optional<std::string>> SweepRows(RowStore& store, const IndexOptions
 }
 
 Status WriteHeader(RowStore& store, const IndexHeader& header) {
-  return store.WriteRows(std::array{RowWrite{std::string(kHeaderKey), Encode(header)}});
+  return WriteWithMark(store, {{std::string(kHeaderKey), Encode(header)}});
 }
 
 }  // namespace kaskade

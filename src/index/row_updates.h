@@ -18,8 +18,8 @@ struct StoredIndex {
   std::vector<StoredCursor> cursors;
 };
 
-// Starts an empty store. Fails with kCorrupted if the store is of no use, and with kInvalidArgument if it belongs to
-// another cluster.
+// Starts an empty store. Fails with kCorrupted unless the store has this format, and all its writes through some one.
+// Fails with kInvalidArgument if it belongs to another cluster.
 Result<StoredIndex> LoadIndex(RowStore& store, const std::string& cluster_id);
 
 struct IndexChange {

@@ -13,11 +13,12 @@ constexpr size_t kIdleRoundRecordCount = 256;  // For each node.
 }  // namespace
 
 SliceFollower::SliceFollower(const Clock& clock, Network& network, const IndexOptions& options, const ClusterMap& map,
-                             HashRange slice, IndexWriter& writer)
+                             MapCache& map_cache, HashRange slice, IndexWriter& writer)
     : clock_(clock),
       network_(network),
       options_(options),
       map_(map),
+      map_cache_(map_cache),
       slice_(slice),
       writer_(writer),
       rotation_(clock, options, map),
@@ -112,7 +113,10 @@ void SliceFollower::HandleReply(NodeId node, FeedPollReply&& reply) {
   for (const GroupIndex index : changed_groups) UpdateSummary(index);
   for (const GroupIndex index : nodes_[node].groups) {
     ConfirmGroup(index);
-    if (!summaries_[index].is_plain && !AwaitsPush(node, index)) RequestPage(node, index);
+    if (summaries_[index].is_plain) continue;
+    const FeedStatus& status = GetStatus(node, index);
+    if (IsLineageAbandoned(groups_[index].cursor.lineage, status, map_, map_cache_)) ResetCursor(index, status.lineage);
+    if (!AwaitsPush(node, index)) RequestPage(node, index);
   }
 }
 
@@ -165,6 +169,13 @@ void SliceFollower::RecordStep(GroupIndex index, const FeedStep& step) {
   tails_.erase(index);
   group_rounds_[index] = 0;
   blocking_group_ = std::min(blocking_group_, index);
+}
+
+void SliceFollower::ResetCursor(GroupIndex index, Epoch lineage) {
+  FeedCursor& cursor = groups_[index].cursor;
+  cursor = {.range = cursor.range, .lineage = lineage};
+  RecordStep(index, {.reset = FeedReset::kLoss});
+  UpdateSummary(index);
 }
 
 // Confirmation of a group.
@@ -220,21 +231,17 @@ void SliceFollower::ConfirmGroup(GroupIndex index) {
 }
 
 bool SliceFollower::RecordTails(GroupIndex index, Pair pair, Round round) {
-  GroupState& group = groups_[index];
-  std::vector<TailKey> keys;
-  LogIndex last_index = 0;
-  for (const NodeId node : {pair.first, pair.second}) {
-    const FeedStatus& status = GetStatus(node, index);
-    last_index = std::max(last_index, status.last_index);
-    std::ranges::copy_if(status.tail, std::back_inserter(keys),
-                         [&](const TailKey& key) { return key.index > group.cursor.position; });
-  }
-  // A pair holds each entry that was committed before its polls, unless the site was restored from a backup.
-  if (round > group.source_round && last_index < group.cursor.source.index) {
-    group.cursor = {group.cursor.range};
-    RecordStep(index, {.reset = FeedReset::kLoss});
-    UpdateSummary(index);
+  const FeedCursor& cursor = groups_[index].cursor;
+  const FeedStatus& first = GetStatus(pair.first, index);
+  const FeedStatus& second = GetStatus(pair.second, index);
+  if (IsRefutedByPair(cursor, round > groups_[index].source_round ? cursor.source.index : 0, first, second)) {
+    ResetCursor(index, first.lineage);
     return false;
+  }
+  std::vector<TailKey> keys;
+  for (const FeedStatus* status : {&first, &second}) {
+    std::ranges::copy_if(status->tail, std::back_inserter(keys),
+                         [&](const TailKey& key) { return key.index > cursor.position; });
   }
   if (keys.empty() || KASKADE_PLANTED_BUG("index_ignores_tail_keys")) {
     tails_.erase(index);

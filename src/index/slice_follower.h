@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "client/feed/feed_cursor.h"
+#include "client/feed/continuity.h"
 #include "client/feed/feed_watch.h"
 #include "index/index_writer.h"
 #include "index/page_fetcher.h"
@@ -28,7 +28,7 @@ class SliceFollower {
 
   // Requires: `slice` has whole groups of `map`.
   SliceFollower(const Clock& clock, Network& network, const IndexOptions& options, const ClusterMap& map,
-                HashRange slice, IndexWriter& writer);
+                MapCache& map_cache, HashRange slice, IndexWriter& writer);
 
   void HandleReply(NodeId node, FeedPollReply&& reply);
   void HandleReply(NodeId node, FeedPageReply&& reply);
@@ -100,6 +100,8 @@ class SliceFollower {
   // Returns whether the cursor has changed.
   bool HandlePage(GroupIndex index, const FeedPage& page);
   void RecordStep(GroupIndex index, const FeedStep& step);
+  // Rule F4: starts the cursor again in `lineage`.
+  void ResetCursor(GroupIndex index, Epoch lineage);
   void UpdateSummary(GroupIndex index);
   void ConfirmGroup(GroupIndex index);
   // Returns false if the pair shows that the cursor must be reset.
@@ -124,6 +126,7 @@ class SliceFollower {
   Network& network_;
   const IndexOptions& options_;
   const ClusterMap& map_;
+  MapCache& map_cache_;
   const HashRange slice_;
   IndexWriter& writer_;
   PollRotation rotation_;

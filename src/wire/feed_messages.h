@@ -31,7 +31,8 @@ struct FeedPage {
   bool is_truncated = false;  // It ends at a limit of size or work, before `applied` and the query's `through`.
   uint64_t unix_us = 0;       // The wall clock of the node, in a FeedPageReply.
   LogPosition last_request;   // The newest committed request through `applied`, or index 0.
-  // Rule F6. The query's `source` if its term is below that of `applied`, and whether it is not of this history.
+  // Rule F6. The query's `source` if its term is below that of `applied`, and whether the voter cannot prove that it
+  // is of this history.
   LogPosition checked_source;
   bool has_forked = false;
 };

@@ -12,6 +12,7 @@
 #include "base/status.h"
 #include "net/socket.h"
 #include "store/files/fault_injection.h"
+#include "store/files/file_system.h"
 #include "testbed/core_partition.h"
 #include "testbed/directory_ownership.h"
 #include "testbed/etcd_member.h"
@@ -42,6 +43,17 @@ Status CheckReadiness(const ClusterLayout& layout, Component component) {
   return MakeError(StatusCode::kUnavailable, "{} is still opening its store", component.GetName());
 }
 
+// An index server never syncs its write-ahead logs, and RocksDB syncs each other file before it uses it.
+Status DamageIndexLogs(const fs::path& directory, uint64_t seed) {
+  const Result<std::vector<fs::path>> paths = ListDirectory(directory);
+  KASKADE_RETURN_IF_ERROR(paths.status());
+  std::mt19937_64 random(seed);
+  for (const fs::path& path : *paths) {
+    if (path.extension() == ".log") KASKADE_RETURN_IF_ERROR(DamageUnsyncedBytes(path, /*synced_size=*/0, random));
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<Process> FindProcesses(const ClusterLayout& layout, std::span<const Component> components) {
@@ -57,10 +69,12 @@ Status FinishPowerLoss(const ClusterLayout& layout, std::span<const Component> c
   std::erase_if(unpowered, [&](Component component) { return !fs::exists(layout.GetPowerLossFile(component)); });
   TerminateProcesses(FindProcesses(layout, unpowered), SIGKILL, kStopTimeout);
   for (const Component component : unpowered) {
-    if (component.kind == Component::Kind::kNode && fs::exists(layout.GetDataDirectory(component))) {
+    const bool is_node = component.kind == Component::Kind::kNode;
+    if ((is_node || component.kind == Component::Kind::kIndex) && fs::exists(layout.GetDataDirectory(component))) {
       uint64_t seed = 0;
       std::ifstream(layout.GetPowerLossFile(component)) >> seed;
-      KASKADE_RETURN_IF_ERROR(SimulatePowerLoss(layout.GetDataDirectory(component), seed));
+      KASKADE_RETURN_IF_ERROR(
+          (is_node ? SimulatePowerLoss : DamageIndexLogs)(layout.GetDataDirectory(component), seed));
     }
     fs::remove(layout.GetProofFile(component));
     fs::remove(layout.GetPowerLossFile(component));

@@ -74,7 +74,7 @@ Status ChangeCursor::SetRanges(const std::vector<HashRange>& ranges, std::vector
     if (last != groups.end() && first->feed.range.Contains(range)) {
       children.emplace_back(*first).feed = first->feed.MakeChild(range);
     } else if (last != groups.end() && range == HashRange{first->feed.range.first, last->feed.range.last}) {
-      ResetAfterLoss(children.emplace_back(Group{.feed = {range}}), losses);
+      ResetGroup(children.emplace_back(Group{.feed = {range}}), /*lineage=*/0, Change::Kind::kLoss, losses);
     } else {
       return MakeError(StatusCode::kInvalidArgument, "the {} hash ranges of the cursor do not fit the {} groups",
                        groups.size(), ranges.size());
@@ -86,14 +86,6 @@ Status ChangeCursor::SetRanges(const std::vector<HashRange>& ranges, std::vector
 }
 
 bool ChangeCursor::HandlePage(Group& group, const FeedPage& page, std::vector<Change>& changes) const {
-  if (std::exchange(group.skips_existing, false)) {
-    group.feed = {.range = page.range,
-                  .lineage = page.lineage,
-                  .position = page.applied.index,
-                  .source = page.applied,
-                  .last_request = page.last_request};
-    return true;
-  }
   const FeedStep step = group.feed.HandlePage(page);
   if (step.reset != FeedReset::kNone) {
     const bool is_loss = step.reset == FeedReset::kLoss;
@@ -112,9 +104,9 @@ bool ChangeCursor::HandlePage(Group& group, const FeedPage& page, std::vector<Ch
   return step.has_changed;
 }
 
-void ChangeCursor::ResetAfterLoss(Group& group, std::vector<Change>& changes) {
-  changes.push_back(MakeRangeChange(Change::Kind::kLoss, group.feed.range));
-  group = {.feed = {.range = group.feed.range, .lineage = group.feed.lineage}, .is_rescanning = true};
+void ChangeCursor::ResetGroup(Group& group, Epoch lineage, Change::Kind kind, std::vector<Change>& changes) {
+  changes.push_back(MakeRangeChange(kind, group.feed.range));
+  group = {.feed = {.range = group.feed.range, .lineage = lineage}, .is_rescanning = true};
 }
 
 }  // namespace kaskade

@@ -13,7 +13,7 @@ struct ChangeCursor {
   struct Group {
     FeedCursor feed;
     bool is_rescanning = false;
-    bool skips_existing = false;  // It starts at the applied position of its first page.
+    bool skips_existing = false;  // Its start is not known yet. Only the first read of a stream can find it.
   };
 
   // `scope` names the cluster and what the client may see of it.
@@ -25,8 +25,8 @@ struct ChangeCursor {
   Status SetRanges(const std::vector<HashRange>& ranges, std::vector<Change>& changes);
   // Adds what `page` shows to `changes`. Returns whether the cursor of `group` has changed.
   bool HandlePage(Group& group, const FeedPage& page, std::vector<Change>& changes) const;
-  // For a group whose history no longer has the cursor's position.
-  static void ResetAfterLoss(Group& group, std::vector<Change>& changes);
+  // Starts `group` again at index 0 of `lineage`, and adds a change of `kind` for its range.
+  static void ResetGroup(Group& group, Epoch lineage, Change::Kind kind, std::vector<Change>& changes);
 
   std::string scope;
   std::string prefix;

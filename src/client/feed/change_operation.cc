@@ -6,6 +6,7 @@
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "client/client_context.h"
+#include "client/feed/continuity.h"
 #include "client/feed/feed_page_operation.h"
 
 namespace kaskade {
@@ -14,6 +15,9 @@ namespace {
 constexpr size_t kMaxPageRequestCount = 16;
 constexpr Duration kMinPollInterval = 50ms;
 constexpr Duration kPollTimePerNode = 200us;
+// How long a stream that skips existing objects waits for the replies to its first poll.
+constexpr Duration kStartTimeout = 2s;
+constexpr Duration kStartTimePerNode = 2ms;
 
 // Returns the index of the newest change in the voter's log, or a higher one.
 LogIndex GetNewestIndex(const FeedStatus& status) {
@@ -25,22 +29,33 @@ LogIndex GetNewestIndex(const FeedStatus& status) {
 
 }  // namespace
 
-ChangeOperation::ChangeOperation(ClientContext& context, std::shared_ptr<ChangeStreamState> state,
-                                 Callback<Result<ChangePage>> done)
-    : ClientOperation(context, context.ComputeDeadline() - state->stalled_time),
-      state_(std::move(state)),
-      done_(std::move(done)) {}
+void ChangeOperation::StartRead(ClientContext& context, const std::shared_ptr<ChangeStreamState>& state,
+                                Callback<Result<ChangePage>> done) {
+  std::shared_ptr<ChangeOperation> operation = state->operation.lock();
+  if (!operation || !operation->IsRunning()) {
+    state->operation = operation = std::make_shared<ChangeOperation>(context, state);
+  }
+  operation->done_ = std::move(done);
+  operation->deadline_ = context.ComputeDeadline() - state->stalled_time;
+  operation->phase_ = Phase::kPreparing;
+  if (operation->IsRunning()) return context.AdvanceOperation(*operation);
+  context.StartOperation(std::move(operation));
+}
 
 void ChangeOperation::HandleReply(FeedPollReply&& reply) {
-  if (first_tag_ == 0 || reply.header.tag < first_tag_ || reply.header.code != ReplyCode::kOk ||
-      reply.member.node >= state_->nodes.size()) {
+  const auto poll = std::ranges::find(polls_, reply.header.tag, &Poll::tag);
+  if (poll == polls_.end() || reply.header.code != ReplyCode::kOk || reply.member.node >= state_->nodes.size()) return;
+  if (phase_ != Phase::kReading) {
+    stored_polls_.try_emplace(reply.member.node, std::move(reply));
     return;
   }
   ChangeStreamState::Node& node = state_->nodes[reply.member.node];
   if (node.watch.IsFromEarlierProcess(reply)) return;
   std::vector<GroupId> groups = node.watch.HandleReply(reply);
-  if (!node.is_fresh || !node.is_responsive) groups = node.watch.ListGroups();
-  node.is_fresh = node.is_responsive = true;
+  const bool is_fresh = node.is_fresh || poll->round == state_->round;
+  if (is_fresh != node.is_fresh || !node.is_responsive) groups = node.watch.ListGroups();
+  node.is_fresh = is_fresh;
+  node.is_responsive = true;
   for (const FeedPage& page : reply.pages) {
     if (changes_.size() < state_->page_size) HandlePage(page);
   }
@@ -49,10 +64,17 @@ void ChangeOperation::HandleReply(FeedPollReply&& reply) {
 }
 
 void ChangeOperation::HandleReply(FeedPageReply&& reply) {
-  if (first_tag_ == 0 || reply.header.tag < first_tag_) return;
+  if (!page_requests_.contains(reply.header.tag) && !Contains(expired_page_tags_, reply.header.tag)) return;
+  if (phase_ != Phase::kReading) {
+    stored_pages_.try_emplace(reply.header.tag, std::move(reply));
+    return;
+  }
   for (const FeedPage& page : reply.pages) HandlePage(page);
   const auto request = page_requests_.extract(reply.header.tag);
-  if (!request) return;
+  if (!request) {
+    for (const FeedPage& page : reply.pages) EvaluateGroup(page.group);
+    return;
+  }
   const GroupId group = request.mapped().group;
   if (reply.pages.empty()) return failed_groups_.push_back(group);
   state_->groups.at(group).is_queued = false;
@@ -67,17 +89,25 @@ bool ChangeOperation::HandleDisconnect(NodeId node) {
 }
 
 void ChangeOperation::Advance() {
-  if (first_tag_ == 0) {
+  if (phase_ == Phase::kIdle) return;
+  if (phase_ == Phase::kPreparing) {
     if (MayMapBeBehindCursor()) return RefreshMapIfStuck(TimePoint::min());
     if (Status status = PrepareRound(); !status.ok()) return Finish(status);
-    first_tag_ = CreateTag();
+    phase_ = Phase::kReading;
+    HandleStoredReplies();
   }
+  if (state_->is_starting) AdvanceStart();
   std::erase_if(page_requests_, [&](const auto& item) {
     if (!IsDue(item.second.expiry_time)) return false;
+    expired_page_tags_.push_back(item.first);
     state_->nodes[item.second.node].is_responsive = false;
     failed_groups_.push_back(item.second.group);
     return true;
   });
+  if (state_->is_starting) {
+    if (changes_.size() < state_->page_size) RequestPages();
+    return;
+  }
   if (state_->pending_group_count == 0) return Finish(ChangePage{std::move(changes_), /*is_current=*/true});
   const bool is_poll_due = IsDue(state_->next_poll_time);
   if (changes_.size() >= state_->page_size || (is_poll_due && !changes_.empty())) {
@@ -89,6 +119,8 @@ void ChangeOperation::Advance() {
 }
 
 void ChangeOperation::Fail(const Status& cause) {
+  Stop();
+  if (phase_ == Phase::kIdle) return;
   if (!changes_.empty()) return Finish(ChangePage{std::move(changes_)});
   const auto pending = std::ranges::find_if(state_->groups, [](const auto& item) { return !item.second.is_current; });
   if (cause.code() != StatusCode::kUnavailable || pending == state_->groups.end()) return Finish(cause);
@@ -128,7 +160,7 @@ Status ChangeOperation::FollowGroups() {
     for (const GroupId leaf : map.groups.ListLeaves(parent_id)) state.groups[leaf] = parent;
   }
   for (size_t index = 0; index < group_ids.size(); ++index) state.groups[group_ids[index]].cursor_index = index;
-  if (state.pending_group_count != 0 || first_tag_ != 0) {
+  if (state.pending_group_count != 0 || phase_ == Phase::kReading) {
     state.pending_group_count =
         std::ranges::count_if(state.groups, [](const auto& item) { return !item.second.is_current; });
   }
@@ -139,14 +171,16 @@ Status ChangeOperation::FollowGroups() {
 }
 
 void ChangeOperation::HandleSplit() {
-  if (first_tag_ != 0) KASKADE_CHECK(FollowGroups().ok());
+  if (phase_ == Phase::kReading) KASKADE_CHECK(FollowGroups().ok());
 }
 
 Status ChangeOperation::PrepareRound() {
   ChangeStreamState& state = *state_;
   KASKADE_RETURN_IF_ERROR(CheckFeedVersion(context_));
   KASKADE_RETURN_IF_ERROR(FollowGroups());
+  if (!state.is_starting && std::exchange(state.may_lack_starts, false)) RescanGroupsWithoutStart();
   if (state.pending_group_count != 0) return {};
+  ++state.round;
   state.pending_group_count = state.groups.size();
   for (auto& [group_id, group] : state.groups) {
     group.target.reset();
@@ -155,6 +189,53 @@ Status ChangeOperation::PrepareRound() {
   }
   for (ChangeStreamState::Node& node : state.nodes) node.is_fresh &= KASKADE_PLANTED_BUG("feed_counts_earlier_polls");
   return {};
+}
+
+void ChangeOperation::HandleStoredReplies() {
+  for (auto& [tag, reply] : std::exchange(stored_pages_, {})) HandleReply(std::move(reply));
+  for (auto& [node, reply] : std::exchange(stored_polls_, {})) HandleReply(std::move(reply));
+}
+
+void ChangeOperation::AdvanceStart() {
+  ChangeStreamState& state = *state_;
+  if (start_deadline_ == kNever) {
+    start_deadline_ = context_.clock.now + kStartTimeout + (kStartTimePerNode * context_.map.nodes.size());
+    SendPolls();
+  }
+  const auto has_target = [](const auto& item) { return item.second.target.has_value(); };
+  if (!IsDue(start_deadline_) && !std::ranges::all_of(state.groups, has_target)) return;
+  // The statuses of a split's children may have arrived before the map.
+  for (const auto& [group_id, group] : state.groups) EvaluateGroup(group_id);
+  state.is_starting = state.may_lack_starts = false;
+  RescanGroupsWithoutStart();
+  for (const auto& [group_id, group] : state.groups) EvaluateGroup(group_id);
+}
+
+// One voter's log may lack writes from before the start, but has none that began after its reply.
+void ChangeOperation::UpdateStart(GroupId group_id) {
+  ChangeStreamState::Group& group = state_->groups.at(group_id);
+  ChangeCursor::Group& cursor = GetCursor(group_id);
+  for (const Member voter : context_.map.groups[group_id].voters) {
+    const FeedStatus* status = FindStatus(voter.node, group_id);
+    if (status == nullptr) continue;
+    const LogPosition last{status->last_term ? *status->last_term : status->applied_term, status->last_index};
+    group.skipped_position = std::max(group.skipped_position, last);
+    const LogPosition applied{status->applied_term, status->applied_index};
+    if (!cursor.skips_existing && applied <= cursor.feed.source) continue;
+    // Rule F6 can prove `applied` in a later term only if it is a request, so the cursor needs a page soon.
+    cursor = {.feed = {.range = cursor.feed.range,
+                       .lineage = status->lineage,
+                       .position = applied.index,
+                       .source = applied,
+                       .last_request = applied}};
+    group.lacks_page = true;
+  }
+}
+
+void ChangeOperation::RescanGroupsWithoutStart() {
+  for (ChangeCursor::Group& cursor : state_->cursor.groups) {
+    if (cursor.skips_existing) ChangeCursor::ResetGroup(cursor, /*lineage=*/0, Change::Kind::kRescan, changes_);
+  }
 }
 
 void ChangeOperation::SendPolls() {
@@ -166,10 +247,11 @@ void ChangeOperation::SendPolls() {
   // The map may be late with a node's return, so a stream that makes no progress also asks those that are down.
   const bool is_stalled = deadline_ + context_.options.resend_interval < context_.ComputeDeadline();
   if (is_stalled) context_.map_cache.RequestRefresh();
+  polls_.push_front({CreateTag(), state_->round});
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
     if (map.nodes[node].address.empty() || !(map.nodes[node].up || is_stalled)) continue;
     if (context_.network.IsCongested(MakeNodePeer(node))) continue;
-    context_.network.Send(MakeNodePeer(node), state_->nodes[node].watch.MakeRequest(CreateTag()));
+    context_.network.Send(MakeNodePeer(node), state_->nodes[node].watch.MakeRequest(polls_.front().tag));
   }
   for (const GroupId group_id : std::exchange(failed_groups_, {})) {
     ChangeStreamState::Group& group = state_->groups.at(group_id);
@@ -177,8 +259,12 @@ void ChangeOperation::SendPolls() {
     group.is_queued = false;
     EvaluateGroup(group_id);
   }
-  if (std::exchange(state_->evaluated_epoch, map.epoch) == map.epoch) return;
-  for (const auto& [group_id, group] : state_->groups) EvaluateGroup(group_id);
+  const bool has_new_map = std::exchange(state_->evaluated_epoch, map.epoch) != map.epoch;
+  if (!has_new_map && !is_stalled) return;
+  // A stalled group may wait for a monitor to deny its lineage.
+  for (const auto& [group_id, group] : state_->groups) {
+    if (has_new_map || !group.is_current) EvaluateGroup(group_id);
+  }
 }
 
 void ChangeOperation::RequestPages() {
@@ -193,7 +279,7 @@ void ChangeOperation::RequestPages() {
     const ChangeCursor::Group& cursor = GetCursor(group_id);
     FeedPageRequest request{.tag = CreateTag(),
                             .queries = {cursor.feed.MakeQuery(group_id)},
-                            .limit = cursor.skips_existing ? 0 : std::min(state_->page_size, kMaxFeedPageRecordCount),
+                            .limit = std::min(state_->page_size, kMaxFeedPageRecordCount),
                             .filter = {.prefixes = {state_->cursor.prefix}}};
     const TimePoint expiry_time = context_.ComputeResendTime(group.failure_count);
     page_requests_[request.tag] = {group_id, node, expiry_time};
@@ -203,23 +289,37 @@ void ChangeOperation::RequestPages() {
 }
 
 void ChangeOperation::HandlePage(const FeedPage& page) {
-  const auto group = state_->groups.find(page.group);
-  if (group == state_->groups.end()) return;
-  if (GetCursor(page.group).skips_existing && !group->second.ReachesTarget(page.lineage, page.applied.index)) return;
-  const Epoch lineage = GetCursor(page.group).feed.lineage;
-  if (!state_->cursor.HandlePage(GetCursor(page.group), page, changes_)) return;
-  group->second.failure_count = 0;
-  if (GetCursor(page.group).feed.lineage != lineage) group->second.known_index = 0;
-  if (!group->second.is_current) deadline_ = context_.ComputeDeadline();
+  const auto found = state_->groups.find(page.group);
+  if (found == state_->groups.end()) return;
+  ChangeStreamState::Group& group = found->second;
+  ChangeCursor::Group& cursor = GetCursor(page.group);
+  const Epoch lineage = cursor.feed.lineage;
+  const auto previous_count = static_cast<ptrdiff_t>(changes_.size());
+  const bool has_changed = state_->cursor.HandlePage(cursor, page, changes_);
+  if (cursor.feed.source == page.applied && cursor.feed.last_request == page.last_request) group.lacks_page = false;
+  if (!has_changed) return;
+  const auto is_object = [](const Change& change) {
+    return change.kind == Change::Kind::kPut || change.kind == Change::Kind::kDelete;
+  };
+  const std::ranges::subrange new_changes(changes_.begin() + previous_count, changes_.end());
+  if (!std::ranges::all_of(new_changes, is_object)) group.skipped_position = {};
+  if (group.skipped_position.index != 0) {
+    const auto is_skipped = [&](const Change& change) { return change.object.version <= group.skipped_position; };
+    changes_.erase(std::ranges::remove_if(new_changes, is_skipped).begin(), changes_.end());
+  }
+  group.failure_count = 0;
+  if (cursor.feed.lineage != lineage) group.known_index = 0;
+  if (!group.is_current) deadline_ = context_.ComputeDeadline();
 }
 
 void ChangeOperation::EvaluateGroup(GroupId group_id) {
   const auto found = state_->groups.find(group_id);
   if (found == state_->groups.end()) return;
   ChangeStreamState::Group& group = found->second;
+  if (state_->is_starting && !group.target) UpdateStart(group_id);
   if (!group.is_current) UpdateTarget(group_id);
   const ChangeCursor::Group& cursor = GetCursor(group_id);
-  if (!group.is_current && !cursor.skips_existing && !cursor.is_rescanning && cursor.feed.IsComplete() &&
+  if (!group.is_current && !group.lacks_page && !cursor.is_rescanning && cursor.feed.IsComplete() &&
       group.ReachesTarget(cursor.feed.lineage, cursor.feed.position)) {
     group.is_current = true;
     --state_->pending_group_count;
@@ -227,9 +327,13 @@ void ChangeOperation::EvaluateGroup(GroupId group_id) {
   }
   if (group.is_queued || ListSources(group_id).empty()) return;
   group.is_queued = true;
-  // A scan that has started goes first, since its voter defers purges only while it continues.
-  state_->lagging_groups.insert(
-      cursor.feed.IsScanning() ? state_->lagging_groups.begin() : state_->lagging_groups.end(), group_id);
+  QueueGroup(group_id);
+}
+
+// A scan that has started goes first, since its voter defers purges only while it continues.
+void ChangeOperation::QueueGroup(GroupId group_id) {
+  std::deque<GroupId>& queue = state_->lagging_groups;
+  queue.insert(GetCursor(group_id).feed.IsScanning() ? queue.begin() : queue.end(), group_id);
 }
 
 // Each pair gives a valid target. A later one may be lower, since a new primary discards uncommitted entries.
@@ -246,19 +350,20 @@ void ChangeOperation::UpdateTarget(GroupId group_id) {
     const ChangeStreamState::Node& second_state = state_->nodes[second_node];
     const bool are_fresh = first_state.is_fresh && second_state.is_fresh;
     if (!are_fresh || !IsFeedPair(first_state.watch.member(), *first, second_state.watch.member(), *second)) continue;
-    if (GetCursor(group_id).feed.IsUndecidedBy(*first, *second)) continue;
+    const FeedCursor& cursor = GetCursor(group_id).feed;
+    if (cursor.IsUndecidedBy(*first, *second)) continue;
+    const auto is_abandoned = [&](Epoch lineage) {
+      return IsLineageAbandoned(lineage, *first, context_.map, context_.map_cache);
+    };
     const ChangeStreamState::Target target{first->lineage, std::max(GetNewestIndex(*first), GetNewestIndex(*second))};
-    if (!group.target || target.lineage > group.target->lineage ||
+    if (!group.target || target.lineage > group.target->lineage || is_abandoned(group.target->lineage) ||
         (target.lineage == group.target->lineage && target.index < group.target->index)) {
       group.target = target;
     }
-    // Only a restore of the whole site removes a committed entry without a new lineage.
-    ChangeCursor::Group& cursor = GetCursor(group_id);
-    const bool is_shorter = std::max(first->last_index, second->last_index) < group.known_index;
-    if ((cursor.feed.lineage == target.lineage && is_shorter) || cursor.feed.Contradicts(*first) ||
-        cursor.feed.Contradicts(*second)) {
-      ChangeCursor::ResetAfterLoss(cursor, changes_);
+    if (is_abandoned(cursor.lineage) || IsRefutedByPair(cursor, group.known_index, *first, *second)) {
+      ChangeCursor::ResetGroup(GetCursor(group_id), first->lineage, Change::Kind::kLoss, changes_);
       group.known_index = 0;
+      group.skipped_position = {};
     }
   }
 }
@@ -266,14 +371,13 @@ void ChangeOperation::UpdateTarget(GroupId group_id) {
 TargetSet ChangeOperation::ListSources(GroupId group_id) const {
   const ChangeCursor::Group& cursor = GetCursor(group_id);
   TargetSet sources;
+  if (state_->is_starting && !state_->groups.at(group_id).target) return sources;
   for (const Member voter : context_.map.groups[group_id].voters) {
     const FeedStatus* status = FindStatus(voter.node, group_id);
     if (status == nullptr || !state_->nodes[voter.node].is_responsive || status->lineage < cursor.feed.lineage)
       continue;
-    const bool is_ahead = status->lineage > cursor.feed.lineage || (status->applied_index > cursor.feed.position &&
-                                                                    status->applied_index >= cursor.feed.source.index);
-    if (cursor.skips_existing ? state_->groups.at(group_id).ReachesTarget(status->lineage, status->applied_index)
-                              : is_ahead) {
+    const bool has_page = state_->groups.at(group_id).lacks_page || status->applied_index > cursor.feed.position;
+    if (status->lineage > cursor.feed.lineage || (has_page && status->applied_index >= cursor.feed.source.index)) {
       sources.insert(status->is_primary ? sources.begin() : sources.end(), voter.node);
     }
   }
@@ -290,13 +394,19 @@ ChangeCursor::Group& ChangeOperation::GetCursor(GroupId group_id) const {
 }
 
 void ChangeOperation::Finish(Result<ChangePage> result) {
-  for (const auto& [tag, request] : page_requests_) state_->lagging_groups.push_back(request.group);
-  for (const GroupId group : failed_groups_) {
-    ++state_->groups.at(group).failure_count;
-    state_->lagging_groups.push_back(group);
+  for (const auto& [tag, request] : std::exchange(page_requests_, {})) {
+    expired_page_tags_.push_back(tag);
+    QueueGroup(request.group);
   }
+  for (const GroupId group : std::exchange(failed_groups_, {})) {
+    ++state_->groups.at(group).failure_count;
+    QueueGroup(group);
+  }
+  state_->is_starting = false;
   state_->stalled_time = result.ok() ? context_.ComputeDeadline() - deadline_ : Duration();
-  Stop();
+  changes_.clear();
+  phase_ = Phase::kIdle;
+  deadline_ = context_.ComputeDeadline();
   context_.DeferCallback(std::move(done_), std::move(result));
 }
 

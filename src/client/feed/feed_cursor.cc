@@ -4,25 +4,21 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "client/feed/continuity.h"
 
 namespace kaskade {
 
 FeedStep FeedCursor::HandlePage(const FeedPage& page) {
   if (page.range != range && !KASKADE_PLANTED_BUG("feed_ignores_hash_range")) return {};
-  if (page.lineage < lineage && !KASKADE_PLANTED_BUG("feed_accepts_older_lineage")) return {};
-  if (KASKADE_PLANTED_BUG("feed_ignores_lineage")) lineage = page.lineage;
+  if (page.lineage > lineage && KASKADE_PLANTED_BUG("feed_ignores_lineage")) lineage = page.lineage;
   const FeedCursor previous = *this;
   FeedStep step;
-  // A restore of the site, or an override of the map, abandons committed entries without a new lineage.
-  const bool has_forked = Contradicts(page.applied) || (page.has_forked && page.checked_source == source);
-  if (page.lineage > lineage || has_forked) {
+  if (CheckContinuity(*this, page) == Continuity::kBroken) {
     if (source.index != 0 || lineage != 0) step.reset = FeedReset::kLoss;
     *this = {.range = range, .lineage = page.lineage};
   }
-  const bool is_checked = source.index == 0 || page.applied.term <= source.term || page.last_request == last_request ||
-                          page.checked_source == source || KASKADE_PLANTED_BUG("feed_accepts_unchecked_page");
-  if (is_checked && (page.after_index <= position || KASKADE_PLANTED_BUG("feed_accepts_page_after_gap")) &&
-      (page.applied >= source || KASKADE_PLANTED_BUG("feed_accepts_lagging_source"))) {
+  if (CheckContinuity(*this, page) == Continuity::kProven &&
+      (page.after_index <= position || KASKADE_PLANTED_BUG("feed_accepts_page_after_gap"))) {
     if (position == 0 || KASKADE_PLANTED_BUG("feed_raises_start_index")) start_index = page.applied.index;
     LogIndex max_horizon = std::max(position, start_index);
     // A restored history may have a delete in place of the no-ops before `source`, which only its tombstone shows.

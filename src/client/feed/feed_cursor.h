@@ -10,7 +10,7 @@ namespace kaskade {
 enum class FeedReset : uint8_t {
   kNone,
   kPurge,  // Rule F3: deletes were missed. A key that the cursor does not meet again before it is complete was deleted.
-  kLoss,   // Rule F4: the group has lost writes. Such a key was deleted or lost.
+  kLoss,   // Rule F4: the group may have lost writes. Such a key was deleted or lost.
 };
 
 // What one page means to the consumer, which handles `reset` first. It stores the effects and the cursor atomically, or
@@ -39,8 +39,8 @@ struct FeedCursor {
   }
   // If true, the records so far give the group's exact state after the entry at `position`.
   bool IsComplete() const { return position >= source.index; }
-  // Whether it has started from index 0, and has yet to reach the applied index of that time.
-  bool IsScanning() const { return position != 0 && position < start_index; }
+  // Whether its latest page was truncated. That voter may defer purges for it, but only while it keeps reading.
+  bool IsScanning() const { return position != 0 && !IsComplete(); }
   // Whether the state of a complete cursor includes all that the eligible voter of `status` holds, apart from its tail
   // keys with an index above `position`. If it stays false, a page of that voter helps, unless its lineage is lower.
   bool Covers(const FeedStatus& status) const {

@@ -227,7 +227,9 @@ Result<std::unique_ptr<ChangeStream>> ChangeStream::Open(Client& client, const C
   Result<ChangeCursor> cursor = ChangeCursor::Open(options, threaded_client.GetScope());
   if (!cursor.ok()) return cursor.status();
   return std::unique_ptr<ChangeStream>(std::make_unique<ThreadedChangeStream>(
-      threaded_client, ChangeStreamState{.cursor = *std::move(cursor), .page_size = options.page_size}));
+      threaded_client, ChangeStreamState{.cursor = *std::move(cursor),
+                                         .page_size = options.page_size,
+                                         .is_starting = options.skips_existing && options.cursor.empty()}));
 }
 
 EventLoop& GetClientLoop(Client& client) { return dynamic_cast<ThreadedClient&>(client).GetLoop(); }

@@ -104,6 +104,17 @@ TEST_F(ListTest, PagesYieldEveryCommonPrefixOnce) {
   }
 }
 
+TEST_F(ListTest, RoutedKeyWhoseHashStartsWithTheDelimiterIsAnEntryOfItsOwn) {
+  delimiter_ = "/";
+  const uint64_t hash = 0x2F7A'0000'0000'0000;  // "/z".
+  keys_ = {MakeRoutedKey("clip", hash), MakeRoutedKey("clip/part", hash)};
+  const std::string prefix(kRoutedKeyPrefix);
+  for (const uint32_t limit : {1, 100}) {
+    EXPECT_THAT(ListEntries({.prefix = prefix, .limit = limit}),
+                testing::ElementsAre(prefix + "clip/", MakeRoutedKey("clip", hash)));
+  }
+}
+
 TEST_F(ListTest, EndsAPageEarlyOnlyIfItsCommonPrefixesAreLarge) {
   delimiter_ = "/";
   EXPECT_EQ(ListEntries({}).size(), 1000);

@@ -136,13 +136,9 @@ Task<> DelayedCursors::AddCheckpoint(Range& range, const std::vector<FeedGroup>&
   RangeState& state = *range.state;
   std::vector<std::optional<LogPosition>> positions(groups.size());
   const auto read_position = [&](size_t index) -> Task<> {
-    const FeedQuery query{groups[index].group};
+    const FeedQuery query = state.groups[index].MakeFeedCursor().MakeQuery(groups[index].group);
     const std::optional<FeedPage> page = co_await ReadPage(query, /*limit=*/0, FeedFilter());
-    if (!page) co_return;
-    positions[index] = page->applied;
-    // Rule F4. Checkpoints stay valid, since a new lineage has higher terms.
-    RangeState::Group& group = state.groups[index];
-    if (std::exchange(group.lineage, page->lineage) != page->lineage) std::ranges::fill(group.cursor_indexes, 0);
+    if (page) positions[index] = state.groups[index].HandlePage(*page);
   };
   co_await RunConcurrently(storage_.GetExecutor(), groups.size(), read_position);
   const TimePoint now = GetTime();

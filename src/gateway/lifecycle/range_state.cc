@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "client/feed/continuity.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -51,6 +52,27 @@ void MergeGroup(RangeState::Group& group, const RangeState::Group& sibling) {
 }
 
 }  // namespace
+
+FeedCursor RangeState::Group::MakeFeedCursor() const {
+  const LogPosition newest = positions.empty() ? LogPosition() : positions.back();
+  return {.range = range, .lineage = lineage, .position = newest.index, .source = newest, .last_request = newest};
+}
+
+LogPosition RangeState::Group::HandlePage(const FeedPage& page) {
+  const FeedCursor cursor = MakeFeedCursor();
+  // A cursor may have passed the newest checkpoint, where nothing proves its history.
+  const LogIndex proven_index = CheckContinuity(cursor, page) == Continuity::kProven ? cursor.position : 0;
+  for (LogIndex& index : cursor_indexes) index = std::min(index, proven_index);
+  lineage = page.lineage;
+  // Voters can prove only a request (rule F6). Only the start of a lineage adds records without one.
+  const bool is_request_newest = page.last_request.index != 0 && page.last_request.term >= page.lineage;
+  const LogPosition newest = is_request_newest ? page.last_request : page.applied;
+  // The checkpoints of an abandoned history must not give their age to later writes.
+  for (LogPosition& position : positions) {
+    position = {std::min(position.term, newest.term), std::min(position.index, newest.index)};
+  }
+  return newest;
+}
 
 std::optional<RangeState> RangeState::Parse(std::string_view payload) {
   std::optional<RangeState> state = Decode<RangeState>(payload);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "client/feed/feed_cursor.h"
 #include "client/feed/feed_source.h"
 
 namespace kaskade::gateway {
@@ -24,6 +25,12 @@ struct RuleKey {
 struct RangeState {
   struct Group {
     bool operator==(const Group&) const = default;
+
+    // Returns the feed's cursor at the newest checkpoint.
+    FeedCursor MakeFeedCursor() const;
+    // Takes the answer to a query of that cursor, and returns the position for a new checkpoint. The cursors start
+    // again unless the page proves that its history continues theirs.
+    LogPosition HandlePage(const FeedPage& page);
 
     HashRange range;
     Epoch lineage = 0;                     // Of `cursor_indexes`.

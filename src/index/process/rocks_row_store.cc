@@ -2,12 +2,14 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
+#include <rocksdb/file_system.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/perf_context.h>
 #include <rocksdb/perf_level.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 
+#include <algorithm>
 #include <atomic>
 #include <fstream>
 
@@ -26,9 +28,44 @@ constexpr uint64_t kMaxPassedDeleteCount = 8192;
 
 Status ConvertStatus(const rocksdb::Status& status) {
   if (status.ok()) return {};
-  const bool is_damaged = status.IsCorruption() || status.IsPathNotFound();
-  return {is_damaged ? StatusCode::kCorrupted : StatusCode::kIoError, "RocksDB: " + status.ToString()};
+  const std::string message = status.ToString();
+  // A bad sector, or a failed checksum of the file system. RocksDB keeps only the text of an errno.
+  const bool is_unreadable = std::ranges::any_of(std::array{EIO, EBADMSG, EUCLEAN}, [&](int error) {
+    return message.find(": " + std::generic_category().message(error)) != std::string::npos;
+  });
+  const bool is_damaged = status.IsCorruption() || status.IsPathNotFound() || is_unreadable;
+  return {is_damaged ? StatusCode::kCorrupted : StatusCode::kIoError, "RocksDB: " + message};
 }
+
+// Creates no file in a directory that has lost its marker, since ClaimDirectory would refuse that directory.
+class MarkedFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  explicit MarkedFileSystem(const fs::path& directory)
+      : FileSystemWrapper(rocksdb::FileSystem::Default()), marker_path_(directory / kMarkerName) {}
+
+  const char* Name() const override { return "MarkedFileSystem"; }
+
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                    rocksdb::IODebugContext* context) override {
+    const rocksdb::IOStatus status = CheckMarker();
+    return status.ok() ? FileSystemWrapper::NewWritableFile(path, options, file, context) : status;
+  }
+
+  rocksdb::IOStatus NewLogger(const std::string& path, const rocksdb::IOOptions& options,
+                              std::shared_ptr<rocksdb::Logger>* logger, rocksdb::IODebugContext* context) override {
+    const rocksdb::IOStatus status = CheckMarker();
+    return status.ok() ? FileSystemWrapper::NewLogger(path, options, logger, context) : status;
+  }
+
+ private:
+  rocksdb::IOStatus CheckMarker() {
+    const rocksdb::IOStatus status = FileExists(marker_path_, {}, nullptr);
+    return status.IsNotFound() ? rocksdb::IOStatus::PathNotFound(marker_path_, "has been deleted") : status;
+  }
+
+  const std::string marker_path_;
+};
 
 rocksdb::Options MakeOptions(size_t memory_bytes) {
   rocksdb::BlockBasedTableOptions table;
@@ -68,7 +105,8 @@ rocksdb::Options MakeOptions(size_t memory_bytes) {
 
 class RocksRowStoreImpl final : public RocksRowStore {
  public:
-  explicit RocksRowStoreImpl(std::unique_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
+  RocksRowStoreImpl(std::unique_ptr<rocksdb::Env> environment, std::unique_ptr<rocksdb::DB> database)
+      : environment_(std::move(environment)), database_(std::move(database)) {}
   ~RocksRowStoreImpl() override { database_->DisableManualCompaction(); }
 
   Result<std::vector<std::optional<std::string>>> ReadRows(std::span<const std::string> keys) override {
@@ -168,6 +206,7 @@ class RocksRowStoreImpl final : public RocksRowStore {
     });
   }
 
+  const std::unique_ptr<rocksdb::Env> environment_;
   const std::unique_ptr<rocksdb::DB> database_;
   std::atomic<bool> is_compacting_ = false;
   WorkerPool compactor_{"index-compact", 1};
@@ -190,9 +229,13 @@ Status ClaimDirectory(const fs::path& directory) {
 
 Result<std::unique_ptr<RocksRowStore>> RocksRowStore::Open(const fs::path& directory, size_t memory_bytes) {
   KASKADE_RETURN_IF_ERROR(ClaimDirectory(directory));
+  std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(std::make_shared<MarkedFileSystem>(directory));
+  rocksdb::Options options = MakeOptions(memory_bytes);
+  options.env = environment.get();
   rocksdb::DB* database = nullptr;
-  KASKADE_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(MakeOptions(memory_bytes), directory, &database)));
-  return std::unique_ptr<RocksRowStore>(std::make_unique<RocksRowStoreImpl>(std::unique_ptr<rocksdb::DB>(database)));
+  KASKADE_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, directory, &database)));
+  return std::unique_ptr<RocksRowStore>(
+      std::make_unique<RocksRowStoreImpl>(std::move(environment), std::unique_ptr<rocksdb::DB>(database)));
 }
 
 Status RocksRowStore::Destroy(const fs::path& directory) {

@@ -79,9 +79,11 @@ void FeedPageServer::CheckSource(const FeedQuery& query, FeedPage& page) {
   const GroupSnapshot history{.results = groups_.Find(query.group)->replica().log.ListTermEnds()};
   page.checked_source = query.source;
   if (KASKADE_PLANTED_BUG("feed_ignores_forked_source")) return;
-  page.has_forked = FindRequestInHistory(history, query.last_request) == RequestPresence::kAbsent;
+  page.has_forked = FindRequestInHistory(history, query.last_request) != RequestPresence::kPresent;
   if (query.last_request.index >= query.source.index) return;
-  // The consumer's history has no request between its two positions.
+  // The consumer's history has no request between its two positions. Dropped term ends may have been such requests.
+  page.has_forked |= query.last_request.index == 0 && history.results.size() > kMaxTermEndCount &&
+                     history.results.front().position != kHistoryStart;
   page.has_forked |= std::ranges::any_of(history.results, [&](const RequestResult& term_end) {
     const LogPosition end = term_end.position;
     return end != kHistoryStart && end.index > query.last_request.index && end.term < query.source.term;

@@ -148,7 +148,7 @@ class FeedHistoryTest : public FeedTest {
 };
 
 // The followers get requests without a timestamp, like releases of blobs.
-TEST_F(FeedHistoryTest, VoterThatHasLostItsTermEndsReportsNoFork) {
+TEST_F(FeedHistoryTest, VoterThatHasLostItsTermEndsProvesNoContinuity) {
   cluster_.SetEditor([](Message& message) {
     if (auto* append = std::get_if<Append>(&message)) {
       for (LogEntry& entry : append->entries) entry.issued_unix_us = 0;
@@ -160,11 +160,30 @@ TEST_F(FeedHistoryTest, VoterThatHasLostItsTermEndsReportsNoFork) {
   for (const char* key : {"b", "c", "d"}) Put(cluster_, key, "1");
   cluster_.RunFor(10s);
   ASSERT_THAT(LoadTermEnds(cluster_.GetStore(1), 0, {UINT64_MAX, UINT64_MAX}), testing::Contains(request));
+  // With a horizon of 0 the voter would take its remaining term ends for all.
+  EXPECT_NE(cluster_.GetStore(1).GetImage().FindGroup(0)->snapshot.result_horizon_unix_us, 0);
+  const auto has_forked = [&] {
+    const FeedQuery query{.after_index = request.index, .source = request, .last_request = request};
+    const FeedPage page = ReadPages(1, query, 9).at(0);
+    EXPECT_EQ(page.checked_source, request);
+    return page.has_forked;
+  };
+  EXPECT_FALSE(has_forked());
   SaveTermEnds(cluster_.GetStore(1), 0, {});
-  const FeedPage page =
-      ReadPages(1, {.after_index = request.index, .source = request, .last_request = request}, 9).at(0);
-  EXPECT_EQ(page.checked_source, request);
-  EXPECT_FALSE(page.has_forked);
+  EXPECT_TRUE(has_forked());
+}
+
+TEST_F(FeedHistoryTest, CursorWithoutARequestIsUnprovenOnceTermEndsAreDropped) {
+  const LogPosition source = ReadPages(0, {}, 100).at(0).applied;
+  const auto has_forked_after = [&](size_t term_count) {
+    for (size_t count = 0; count < term_count; ++count) {
+      cluster_.Appoint(0);
+      for (const char* key : {"a", "b"}) Put(cluster_, key, "1");
+    }
+    return ReadPages(0, {.after_index = source.index, .source = source}, 9).at(0).has_forked;
+  };
+  EXPECT_FALSE(has_forked_after(kMaxTermEndCount - 2));
+  EXPECT_TRUE(has_forked_after(4));
 }
 
 class FeedPurgeTest : public FeedTest, public testing::WithParamInterface<NodeId> {

@@ -17,6 +17,8 @@ inline FeedPage FillModelPage(FeedPage page, const std::map<std::string, Object>
   }
   page.group = query.group;
   page.after_index = query.after_index;
+  page.last_request = page.applied;
+  page.checked_source = query.source;
   page.through_index = page.applied.index;
   LogIndex previous_index = 0;
   uint32_t count = 0;
