@@ -9,6 +9,9 @@ The logs of that run were not kept, so which of these it met is unknown. `--dry-
 
 **Fix.** While groups are unavailable and none waits, it repeats the query for 10 s, or until its timeout.
 
+**Beside a slow etcd.** Repeating the gate under load showed a second case, in `test_a_group_that_a_rollback_endangers_needs_a_second_confirmation`: that `status` met one probe of 868 ms, and the command failed with `the map cannot change now`.
+It now returns to its wait for reports, which gives etcd 5 s. No other command ends on one such report.
+
 **Cost.** The error for a lasting outage comes 10 s later.
 
 **Test.** `tests/promises/test_trust_beside_short_outage.py`.

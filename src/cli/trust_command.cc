@@ -68,9 +68,12 @@ Result<Waits> FetchWaits(const AdminSession& session) {
         session.client.WaitForHealth([](const ClusterHealth& /*health*/) { return true; }, kFreshReportTimeout)
             .status();
     Result<Waits> waits = FetchReportedWaits(session);
+    const bool is_late = ReadSystemClock().now >= deadline;
+    // `status` fails on one slow probe of etcd, whereas the wait for reports outlasts it.
+    if (reported.ok() && waits.code() == StatusCode::kUnavailable && !is_late) continue;
     if (!waits.ok() || reported.ok()) return waits;
     // The groups of the nodes that did report are still released.
-    if (ReadSystemClock().now >= deadline) return waits->IsEmpty() ? Result<Waits>(reported) : waits;
+    if (is_late) return waits->IsEmpty() ? Result<Waits>(reported) : waits;
   }
 }
 
