@@ -125,8 +125,9 @@ std::string FormatClusterVersion(const json& status) {
     text += servers.empty() ? "; it rises to 2 once most nodes, and at least 3, run on disks that are not full"
                             : fmt::format("; it rises to 2 once these run release 0.3.0: {}", fmt::join(servers, ", "));
   } else if (version == ClusterVersion::kUpgradedClients) {
-    text += fmt::format("; it rises to 4 once these run a release after 0.3.0: {}",
-                        fmt::join(servers.empty() ? std::vector<std::string>{"all monitors"} : servers, ", "));
+    text += servers.empty()
+                ? "; it rises to 4 once all monitors and nodes run a release after 0.3.0"
+                : fmt::format("; it rises to 4 once these run a release after 0.3.0: {}", fmt::join(servers, ", "));
   }
   return EscapeText(text);
 }
