@@ -17,6 +17,7 @@
 #include "cli/output_file.h"
 #include "cli/progress_meter.h"
 #include "cli/restore_command.h"
+#include "cli/s3_name.h"
 #include "client/library/client_loop.h"
 #include "client/object_codec.h"
 #include "kaskade/blocking.h"
@@ -34,6 +35,7 @@ struct Arguments {
     return std::chrono::ceil<std::chrono::milliseconds>(timeout_s * 1.0s);
   }
 
+  std::string config_path;
   std::string key;
   std::string file;
   double timeout_s = ClientOptions().timeout / 1.0s;
@@ -150,7 +152,9 @@ Status RunRemove(Client& client, const Arguments& arguments) {
 }
 
 Status RunRestore(Client& client, const Arguments& arguments) {
-  const Result<ObjectInfo> info = RestorePreviousValue(client, arguments.key, arguments.is_dry_run);
+  Result<ObjectInfo> info = RestorePreviousValue(client, arguments.key, arguments.is_dry_run);
+  if (info.code() == StatusCode::kNotFound && arguments.key.starts_with(kS3Scheme))
+    info = RestorePreviousS3Object(arguments.config_path, arguments.GetTimeout(), arguments.key, arguments.is_dry_run);
   if (!info.ok()) return info.status();
   return (arguments.is_dry_run ? PrintOutput : ReportAppliedWrite)(FormatObject(arguments, *info));
 }
@@ -206,11 +210,15 @@ void AddObjectCommands(CommandLine& command_line) {
       if (takes_key) KASKADE_RETURN_IF_ERROR(ValidateKey(arguments->key));
       const Result<std::string> config_path = command_line.GetConfigPath();
       if (!config_path.ok()) return config_path.status();
+      arguments->config_path = *config_path;
 
       const Result<std::unique_ptr<Client>> client = OpenClientAs({arguments->is_admin ? Role::kAdmin : Role::kClient},
                                                                   *config_path, {.timeout = arguments->GetTimeout()});
       if (!client.ok()) return client.status();
-      return run(**client, *arguments).AddContext(takes_key ? name + " " + EscapeText(arguments->key) : name);
+      Status status = run(**client, *arguments);
+      if (status.code() == StatusCode::kNotFound && run != RunRestore && arguments->key.starts_with(kS3Scheme))
+        status = status.AddContext("this is read as a native key, and S3 objects need a gateway");
+      return status.AddContext(takes_key ? name + " " + EscapeText(arguments->key) : name);
     });
     if (takes_key) {
       command.add_option("KEY", arguments->key, "1 to 2,048 bytes; write -- before a key that starts with -")

@@ -44,6 +44,10 @@ def get_voters(cluster):
 def lose_write(cluster, damaged_node, wiped_node, restarted_nodes=(0, 1, 2), key="key"):
     """Sends a put of `key` that cannot commit, damages it on `damaged_node`, and wipes `wiped_node`."""
     assert cluster.run("put", key, "-", "--timeout-s", 1.5, stdin=LOST_VALUE, check=False).returncode != 0
+    destroy_written_payload(cluster, damaged_node, wiped_node, restarted_nodes)
+
+
+def destroy_written_payload(cluster, damaged_node, wiped_node, restarted_nodes=(0, 1, 2)):
     segments = wait_until(lambda: find_segments(cluster, damaged_node), f"node {damaged_node} has written the put")
     apply_faults(cluster, "kill", 0, 1, 2)
     zero_payload(segments, LOST_VALUE)

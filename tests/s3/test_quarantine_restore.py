@@ -6,6 +6,8 @@ import pytest
 
 from cluster.harness import wait_until
 from cluster.status_codes import CONDITION_FAILED, OK
+from promises.faults import apply_faults, give_up_wiped_disks
+from promises.test_lost_write import LOST_VALUE, destroy_written_payload, get_voters
 from s3.endpoint import MIB, generate_bytes, get_outcome, list_part_data, start_upload
 from s3.recovery import (
     declare_nodes_lost,
@@ -224,3 +226,24 @@ def test_explain_names_the_versions_that_a_voter_lacks(start_s3):
     cluster.replace_disk(2)
     lines = [f"lacks s3://clips/public/film.mp4 (version {version_id})\n" for version_id in version_ids]
     wait_until(lambda: any(line in cluster.run("explain", 0).stdout.decode() for line in lines), "explain", 20)
+
+
+@pytest.mark.parametrize("is_versioned", [False, True])
+def test_restore_previous_takes_an_s3_name(start_s3, is_versioned):
+    cluster, s3 = start_s3("--request-timeout-s=2", "--sweep-interval-s=3600", groups=1)
+    if is_versioned:
+        enable_versioning(s3, "clips")
+    put_object(s3, "film", b"previous")
+    cluster.wait_until_clean()
+    assert cluster.run("restore-previous", "s3://clips/film", check=False).returncode == CONDITION_FAILED
+    primary, holder, intact_node = get_voters(cluster)
+    put_object(s3, "film", b"previous")  # The gateway now has the bucket in its cache.
+    apply_faults(cluster, "pause", intact_node)
+    cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60000)
+    assert get_outcome(s3.put_object, Bucket="clips", Key="film", Body=LOST_VALUE) != "OK"
+    destroy_written_payload(cluster, damaged_node=holder, wiped_node=primary)
+    give_up_wiped_disks(cluster)
+    wait_until(lambda: b"lacks s3://clips/film" in cluster.run("explain", 0).stdout, "explain names the object")
+    assert cluster.run_json("restore-previous", "s3://clips/film", "--dry-run")["size"] == len(b"previous")
+    cluster.run("restore-previous", "s3://clips/film")
+    assert read_object(s3, "clips", "film") == b"previous"
