@@ -130,4 +130,23 @@ Result<std::optional<ObjectRecord>> QuarantineClient::FindAppliedRecord(const Ob
   return newest;
 }
 
+std::vector<NodeId> QuarantineClient::ListNodesWithForkedCopies() {
+  std::map<NodeId, std::vector<GroupId>> requests;
+  for (const GroupId group : map_.groups.GetIds()) {
+    const GroupRow& row = map_.groups[group];
+    for (NodeId node = 0; row.lineage != 0 && node < map_.nodes.size(); ++node) {
+      if (map_.nodes[node].up && !NamesNode(row, node)) requests[node].push_back(group);
+    }
+  }
+  if (requests.empty()) return {};
+  const std::map<NodeId, InspectReply> replies = admin_.InspectNodes(requests, timeout_);
+  const auto is_forked = [&](const GroupInspection& copy) { return copy.lineage != map_.groups[copy.group].lineage; };
+  std::vector<NodeId> nodes;
+  for (const auto& [node, groups] : requests) {
+    const auto reply = replies.find(node);
+    if (reply == replies.end() || std::ranges::any_of(reply->second.groups, is_forked)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 }  // namespace kaskade

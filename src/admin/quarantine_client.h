@@ -53,6 +53,9 @@ class QuarantineClient {
   // Returns the newest put or tombstone that a live voter has applied to the key of `quarantined`. A client cannot read
   // a tombstone. Fails with kOutcomeUnknown if there is none, but a delete after the fork may have left none.
   Result<std::optional<ObjectRecord>> FindAppliedRecord(const ObjectRecord& quarantined);
+  // Returns the running nodes whose quarantines may be incomplete: they do not answer, or still store a former copy of
+  // a restarted group from before its restart. Sends no request unless a group has been restarted.
+  std::vector<NodeId> ListNodesWithForkedCopies();
 
  private:
   Result<QuarantineReply> CallNode(NodeId node, const QuarantineRequest& request);

@@ -3,8 +3,10 @@
 #include <functional>
 #include <memory>
 #include <ranges>
+#include <thread>
 #include <tuple>
 
+#include "admin/quarantine_client.h"
 #include "base/log.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
@@ -335,9 +337,29 @@ Status ExplainGroup(const AdminSession& session, GroupId group) {
   return {};
 }
 
+// Rule Q: a node deletes such a copy only once it has quarantined what the group's history lacks.
+Status WaitForForkedCopies(const AdminSession& session, TimePoint deadline) {
+  constexpr Duration kPollInterval = 200ms;
+  while (true) {
+    const Result<ClusterMap> map = session.GetMap(/*allows_outdated_map=*/true);
+    KASKADE_RETURN_IF_ERROR(map.status());
+    const std::vector<NodeId> nodes =
+        QuarantineClient(session.client, *map, kInspectionTimeout).ListNodesWithForkedCopies();
+    if (nodes.empty()) return {};
+    if (ReadSystemClock().now >= deadline) {
+      return MakeError(StatusCode::kUnavailable,
+                       "timed out: the groups are clean, but the nodes {} may not have quarantined their former copies",
+                       fmt::join(nodes, ", "));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 Status WaitUntilClean(const AdminSession& session) {
+  const TimePoint deadline = ReadSystemClock().now + session.timeout;
   const Result<ClusterHealth> health = session.client.WaitForHealth(&ClusterHealth::IsClean, session.timeout);
   KASKADE_RETURN_IF_ERROR(health.status());
+  KASKADE_RETURN_IF_ERROR(WaitForForkedCopies(session, deadline));
   session.PrintResult(*health, fmt::format("all {} groups are clean at epoch {}", health->group_count, health->epoch));
   return {};
 }

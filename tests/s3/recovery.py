@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import time
 
 import botocore.exceptions
 
@@ -74,18 +73,11 @@ def list_quarantine(cluster, *options):
 
 
 def return_disk(cluster, node):
-    """Starts `node`, and waits until its quarantine has been complete and unchanged for a second."""
+    """Starts `node`, and waits until its quarantine is complete."""
     apply_faults(cluster, "restart", node)
     wait_until(lambda: cluster.get_nodes().get(node, {}).get("up"), f"node {node} is up")
     cluster.run("add", f"node:{node}")
     cluster.wait_until_clean()
-
-    def is_complete():
-        versions = list_quarantine(cluster)
-        time.sleep(1)
-        return versions == list_quarantine(cluster) and all(version["has_payload"] for version in versions)
-
-    wait_until(is_complete, "the quarantine is complete")
 
 
 def run_restore(cluster, *options):
