@@ -83,6 +83,18 @@ uint32_t IndexedListOperation::ComputeShare(double fraction) const {
 }
 
 void IndexedListOperation::AddSlices() {
+  // The feed omits keys with this prefix, although they are ordinary objects until cluster version 3.
+  const bool may_have_reserved_keys =
+      kGroupLocalKeyPrefix.starts_with(options_.prefix) || options_.prefix.starts_with(kGroupLocalKeyPrefix);
+  const bool has_feed = context_.map.HasVersion(ClusterVersion::kUpgradedServers);
+  if (may_have_reserved_keys && has_feed && !context_.map.HasVersion(ClusterVersion::kUpgradedClients)) {
+    std::vector<GroupId> groups = ListGroupsOverlappingRange(context_.map, HashRange());
+    direct_groups_.insert(groups.begin(), groups.end());
+    return StartSource(sources_.emplace_back(Source{.share = options_.limit,
+                                                    .cursor = options_.start_after,
+                                                    .groups = std::move(groups),
+                                                    .omission_time = context_.clock.now}));
+  }
   std::string start_key = CommonPrefixRule{options_.prefix, delimiter_}.MakeLastKeyOfEntry(options_.start_after) + '\0';
   const uint32_t count = context_.index_router.GetSliceCount();
   for (uint32_t slice = 0; slice < count; ++slice) {
