@@ -1,11 +1,13 @@
 #include "cli/s3_object_restorer.h"
 
 #include "cli/restore_command.h"
+#include "gateway/legacy/legacy_upload.h"
 
 namespace kaskade {
 
 using enum RestoreOutcome;
 using gateway::kNullVersionId;
+using gateway::legacy::GetClientWriteVersion;
 
 namespace {
 
@@ -116,8 +118,10 @@ S3ObjectRestorer::Plan S3ObjectRestorer::PlanPut(const QuarantinedS3Record& reco
   const bool hides_object = keeps_id ? live.has_value() : head_.object.has_value();
   if (options_.overwrites || (options_.creates && !hides_object)) return plan;
   if (!is_same_bucket) return {kConflict};
-  if (keeps_id && live)
-    return PrecedesRecord(live->version, live->modified_unix_us, record.GetRecord()) ? plan : Plan{kConflict};
+  if (keeps_id && live) {
+    const bool is_older = PrecedesRecord(GetClientWriteVersion(*live), live->modified_unix_us, record.GetRecord());
+    return is_older ? plan : Plan{kConflict};
+  }
   if (!IsAbsentSinceFork(keys_.GetVersionKey(version_id), record)) return {kConflict};
   // A version that keeps its ID stays behind later ones. But a key without any may have had a later marker.
   const bool is_ordered_by_id = keeps_id && !is_null && newest_version_id_.has_value();
@@ -142,7 +146,8 @@ bool S3ObjectRestorer::IsKeyUnchanged(const QuarantinedS3Record& record) {
   // The delete of a version has that version's time, which may be before that of the newest one.
   const bool ignores_time = record.IsDelete() && record.name.kind == S3Name::Kind::kVersion &&
                             session_.Run(session_.GetStorage().MayBeRolledBack(*newest));
-  return PrecedesRecord(newest->version, ignores_time ? 0 : newest->modified_unix_us, record.GetRecord());
+  return PrecedesRecord(GetClientWriteVersion(*newest), ignores_time ? 0 : newest->modified_unix_us,
+                        record.GetRecord());
 }
 
 bool S3ObjectRestorer::IsAbsentSinceFork(const std::string& native_key, const QuarantinedS3Record& record) {

@@ -35,13 +35,12 @@ Task<bool> HasUnconvertedUploads(Storage& storage) {
 }
 
 Task<> ConversionPass::RunIfDue() {
-  for (bool continues = !is_finished_; continues;) {
+  for (bool continues = true; continues;) {
     const std::optional<ObjectInfo> info = co_await storage_.Head(std::string(kConversionKey));
     const std::optional<Version> version = info ? std::optional(info->version) : std::nullopt;
     const auto record =
         (info ? FindRecord<ConversionRecord>(*info, kRecordName) : std::nullopt).value_or(ConversionRecord());
-    is_finished_ = record.is_finished;
-    if (is_finished_) co_return;
+    if (record.is_finished) co_return;  // Not cached: a restore of the site can undo it.
     if (record.cursor.empty()) {
       const TimePoint now = storage_.GetExecutor().ReadClock().now;
       if (std::exchange(idle_version_, version) != version || !idle_start_time_) idle_start_time_ = now;

@@ -39,7 +39,6 @@ class ConversionPass {
 
   Storage& storage_;
   const Duration pause_;
-  bool is_finished_ = false;
   std::optional<Version> idle_version_;
   std::optional<TimePoint> idle_start_time_;  // When this gateway first read `idle_version_`.
 };

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/legacy/open_upload_converter.h"
+#include "map/retained_key.h"
 #include "support/gateway/released_gateway.h"
 #include "support/gateway/test_cluster.h"
 
@@ -138,6 +139,57 @@ TEST_F(ConversionTest, PartsOfALostObjectStayUntilTheirBucketIsDeleted) {
   client_.Run(cluster_.second.buckets.Delete("bucket"));
   client_.Run(cluster_.second.Sweep(1));
   EXPECT_THAT(cluster_.GetDataKeys(), IsEmpty());
+}
+
+TEST_F(ConversionTest, PartsOfALostObjectStayIfItsKeyIsWrittenAgain) {
+  CompleteUpload();
+  client_.LoseKey(cluster_.GetKeys(kObjectPrefix).at(0));
+  ASSERT_EQ(client_.Run(cluster_.first.Put("substitute")), kOk);
+  client_.Run(cluster_.second.Sweep(4));
+  EXPECT_TRUE(IsFinished());
+  EXPECT_THAT(cluster_.GetKeys(kUploadPrefix), SizeIs(3));
+}
+
+// The parameter is the mark of the retained key.
+class RetainedObjectConversionTest : public ConversionTest, public testing::WithParamInterface<const char*> {
+ protected:
+  RetainedObjectConversionTest() {
+    CompleteUpload();
+    object_ = GetObject();
+    client_.Run(cluster_.first.Put("lost"));
+    const std::string retained_key =
+        MakeRetainedKeyPrefix(object_.info.key, GetObject().info.version, GetParam()) + "0";
+    client_.objects[retained_key].info.key = retained_key;
+    client_.Run(cluster_.second.Sweep(4));
+    client_.objects.erase(retained_key);
+  }
+
+  Object object_;
+};
+
+TEST_P(RetainedObjectConversionTest, RestoredObjectKeepsItsParts) {
+  client_.Run(cluster_.first.storage.Put(object_.info.key, object_.data, object_.info.metadata));
+  ExpectReclaimableObject();
+}
+
+TEST_P(RetainedObjectConversionTest, PartsAreReleasedOnceTheObjectIsDiscarded) {
+  EXPECT_FALSE(IsFinished());
+  client_.Run(cluster_.second.Sweep(4));
+  EXPECT_TRUE(IsFinished());
+  EXPECT_THAT(cluster_.GetKeys(kUploadPrefix), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Marks, RetainedObjectConversionTest, testing::Values(".s3/", ""));
+
+TEST_F(ConversionTest, PassRunsAgainAfterARestoreOfTheSite) {
+  CompleteUpload();
+  const NativeObjects backup = client_.objects;
+  ConversionPass conversion(cluster_.second.storage, 0s);
+  for (int round = 0; round < 2; ++round) {
+    client_.objects = backup;
+    for (int pass = 0; pass < 4; ++pass) client_.Run(conversion.RunIfDue());
+    EXPECT_TRUE(GetObject().info.metadata.contains(kGarbageKeyMetadataName)) << round;
+  }
 }
 
 TEST_F(ConversionTest, PartsOfAnObjectThatLostItsMetadataStay) {

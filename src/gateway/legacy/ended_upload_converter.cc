@@ -7,6 +7,8 @@
 #include "base/instrumentation.h"
 #include "gateway/legacy/open_upload_converter.h"
 #include "gateway/versions/version_keys.h"
+#include "map/retained_key.h"
+#include "wire/key_access.h"
 
 namespace kaskade::gateway::legacy {
 namespace {
@@ -75,15 +77,31 @@ Task<bool> IsReleaseProven(Storage& storage, const EndedUpload& upload) {
     co_return data != nullptr&& std::max(location.lineage, record_location.lineage) <= data->version.term;
   }
   const UploadRecord& record = stored->record;
+  // A version of another term may follow a loss, and then it has not replaced the object.
   const bool is_replaced = record.phase == UploadPhase::kCompleted && upload.target &&
+                           upload.target->info.version.term == record.replaced_version.term &&
                            upload.target->info.version > record.replaced_version && !IsPlaceholder(upload.target->info);
   co_return record.phase == UploadPhase::kReleased || is_replaced ||
       location.lineage <= std::max(record.replaced_version.term, stored->state.lineage);
 }
 
+// Rule O: whether `kaskade restore-previous` can bring back the value that `target` has replaced, or may have done so
+// since `target` was read. That command writes the key before the retained key ends, so the order of the reads matters.
+Task<bool> MayBeRestored(Storage& storage, const ObjectInfo& target) {
+  // A value that was retained before cluster version 3 has no mark.
+  const std::array marks = {GetRetainedKeyMark(target.key), std::string_view()};
+  for (const std::string_view mark : marks) {
+    const std::vector<ObjectInfo> retained =
+        co_await storage.ListAll(MakeRetainedKeyPrefix(target.key, target.version, mark), GetKeyHash(target.key));
+    if (!retained.empty()) co_return true;
+  }
+  const std::optional<ObjectInfo> current = co_await storage.Head(target.key);
+  co_return !current || current->version != target.version;
+}
+
 // Names all bytes as attempts, and as garbage if that is proven. A new garbage record starts a new grace period, so an
 // existing one stays unless it may be collected without some of the attempts.
-Task<> ReleaseParts(Storage& storage, const EndedUpload& upload) {
+Task<> ReleaseParts(Storage& storage, const EndedUpload& upload, bool may_be_restored) {
   const UploadKeys& keys = upload.keys;
   std::set<std::string> data_ids;
   for (const ObjectInfo& entry : upload.entries) data_ids.insert(ExtractDataId(entry.key));
@@ -96,13 +114,14 @@ Task<> ReleaseParts(Storage& storage, const EndedUpload& upload) {
   for (const std::string& data_id : data_ids) records.push_back(MakeAttemptRecord(keys, data_id));
 
   Batch common;
-  const bool is_proven = co_await IsReleaseProven(storage, upload);
+  bool is_proven = false;
+  if (!may_be_restored) is_proven = co_await IsReleaseProven(storage, upload);
   if (is_proven && !records.empty()) {
     KASKADE_COVER("s3_conversion_releases_parts");
     common.side_records.push_back({keys.GetGarbageKey()});
   } else if (is_proven && !existing_records.empty()) {
     co_await storage.Put(keys.GetGarbageKey(), Bytes(), AddReclaimEntry({}), RequireVersion(std::nullopt));
-  } else if (!records.empty()) {
+  } else if (!records.empty() && !may_be_restored) {
     spdlog::warn("S3 conversion: keeping the parts of {:?}, which may have been lost with its group",
                  upload.object_key);
   }
@@ -143,15 +162,21 @@ Task<> ConvertUpload(Storage& storage, std::string upload_id, std::span<const Ob
         co_await storage.Head(VersionKeys(bucket, key).GetVersionKey(kNullVersionId));
     if (RefersToUpload(moved, upload_id)) co_return;
   }
+  bool may_be_restored = false;
   if (upload.target && RefersToUpload(upload.target->info, upload_id)) {
     const bool is_adopted = co_await AdoptObject(storage, upload, *upload.target);
     if (!is_adopted) co_return;
   } else {
-    co_await ReleaseParts(storage, upload);
+    if (upload.target) may_be_restored = co_await MayBeRestored(storage, upload.target->info);
+    co_await ReleaseParts(storage, upload, may_be_restored);
     co_await DeleteIfPlaceholder(storage, upload.target);
     co_await DeleteEntries(storage, entries, IsPartRecordOrIntent);
   }
   if (upload.stored) co_await storage.Delete(GetUploadKey(upload_id), RequireVersion(upload.stored->version));
+  if (may_be_restored) {
+    throw S3Error(kServiceUnavailable, "The parts of {:?} stay while `restore-previous` can bring its object back.",
+                  upload.object_key);
+  }
 }
 
 }  // namespace kaskade::gateway::legacy

@@ -1,6 +1,14 @@
 #include "gateway/legacy/legacy_upload.h"
 
+#include "gateway/versions/version_keys.h"
+
 namespace kaskade::gateway::legacy {
+namespace {
+
+// The version that an object had before its conversion, if a later write of its key may be quarantined.
+constexpr const char* kOriginalVersionName = "s3.original";
+
+}  // namespace
 
 Task<std::optional<StoredUpload>> ReadUpload(Storage& storage, std::string upload_id) {
   const std::optional<Object> object = co_await storage.Get(GetUploadKey(upload_id));
@@ -32,9 +40,18 @@ Task<bool> WriteConvertedObject(Storage& storage, const UploadKeys& keys, const 
   const auto record = DecodeRecord<ObjectRecord>(object.info);
   batch.options.modified_unix_us = object.info.modified_unix_us;
   batch.side_records.push_back(MakeResultRecord(keys, object.info.key, record));
-  const Metadata metadata = AddReclaimEntry(EncodeMultipartObjectRecord(keys, record));
+  Metadata metadata = AddReclaimEntry(EncodeMultipartObjectRecord(keys, record));
+  const bool may_be_rolled_back = co_await storage.MayBeRolledBack(object.info);
+  if (may_be_rolled_back && object.info.version != Version())
+    metadata[kOriginalVersionName] = Encode(object.info.version);
   const WriteResult result = co_await storage.PutBatch(object.info.key, object.data, metadata, std::move(batch));
   co_return result.version.has_value();
+}
+
+Version GetClientWriteVersion(const ObjectInfo& object) {
+  // The version `null` and a pointer to it inherit the entry, but result from later writes.
+  if (!object.key.starts_with(kObjectPrefix) || IsPointer(object)) return object.version;
+  return FindRecord<Version>(object, kOriginalVersionName).value_or(object.version);
 }
 
 Task<> DeleteIfPlaceholder(Storage& storage, const std::optional<Object>& object) {

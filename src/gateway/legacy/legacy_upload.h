@@ -34,6 +34,10 @@ Task<bool> WriteRecords(Storage& storage, std::span<const SideRecord> records, c
 // does, with `batch` in addition. It keeps a modification time that is not 0. Returns false if a condition has failed.
 Task<bool> WriteConvertedObject(Storage& storage, const UploadKeys& keys, const Object& object, Batch batch);
 
+// Returns the version of the client's write that `object` holds. It differs from the native one if the conversion has
+// rewritten the object after a loss in its group.
+Version GetClientWriteVersion(const ObjectInfo& object);
+
 // Always safe: a completion that depends on the placeholder fails.
 Task<> DeleteIfPlaceholder(Storage& storage, const std::optional<Object>& object);
 
