@@ -22,6 +22,8 @@ With a counter as the revision, a failed grant that had reached one replica coul
 allowed for an unknown outcome, and still a bad surprise. So the revision is the greater of the counter and the time. A wrong
 clock only brings back the tie.
 
+That last claim was wrong, and two losses sufficed to bring back a revision. [Claims and lineages](bugs/deleted-policy-returns.md) replaced both rules.
+
 ## The cache
 
 Reading 18 replicas for each request is out of the question, and pushing changes needs a list of gateways, which have no

@@ -86,7 +86,7 @@ Task<> BucketCatalog::EnableVersioning(std::string name) {
     co_await storage_.WaitBeforeAttempt(attempt);
     std::optional<Bucket> bucket = co_await records_.ReadPrimary(name);
     if (!bucket || bucket->state == BucketState::kCreating) ThrowNoSuchBucket(name);
-    if (bucket->IsVersioned()) co_return;
+    if (bucket->IsVersioned()) co_return co_await records_.WriteVersioningMarkers(*bucket);
     // Another attempt would stall the bucket's writes again.
     if (has_raised_fence) {
       throw S3Error(kSlowDown, "A concurrent request has cancelled the change of versioning. Send the request again.");
@@ -101,7 +101,9 @@ Task<> BucketCatalog::EnableVersioning(std::string name) {
     has_raised_fence = true;
     bucket->versioning = Versioning::kEnabled;
     const std::optional<Version> version = co_await records_.WritePrimary(*bucket);
-    if (version) co_return co_await RunOptionalTask(storage_, records_.Publish(*bucket), kOptionalStepTimeout);
+    if (!version) continue;
+    co_await records_.WriteVersioningMarkers(*bucket);
+    co_return co_await RunOptionalTask(storage_, records_.Publish(*bucket), kOptionalStepTimeout);
   }
 }
 
@@ -139,12 +141,9 @@ Task<bool> BucketCatalog::HasObjects(const BucketIdentity& bucket) {
     }
     if (!page.truncated) break;
   }
-  // A null version moves from the object's key, so this listing is the later one. A restored record may lack
-  // the bucket's versioning, so that is not consulted.
+  // A null version moves from the object's key, so this listing is the later one.
   if (KASKADE_PLANTED_BUG("s3_bucket_deletion_ignores_versions")) co_return false;
-  const ListOptions options{.prefix = bucket.GetKeyPrefix(kVersionPrefix), .limit = 1, .bypasses_index = true};
-  const ListPage page = co_await storage_.List(options);
-  co_return !page.objects.empty();
+  co_return co_await records_.HasKeys(bucket.GetKeyPrefix(kVersionPrefix));
 }
 
 // A complete index suffices. Otherwise it may have been lost or may lack old buckets, which a native listing has; but
@@ -183,7 +182,7 @@ Task<> BucketCatalog::ServeWaiters(std::string name, Entry& entry) {
     first_lookup_time_ = std::min(first_lookup_time_, start.now);
     std::exception_ptr exception;
     try {
-      const KnownFence known_fence = fences_.GetKnown(name);
+      const KnownFence known_fence = co_await fences_.ConfirmKnown(name);
       entry.bucket = co_await records_.Lookup(name, entry.lookup_state);
       entry.read_time = start.now;
       if (entry.bucket)
@@ -230,7 +229,9 @@ Task<Bucket> BucketCatalog::GetCurrentForObject(const ObjectName& name) {
   const FenceValue fence = co_await fences_.ReadFence(name.bucket, hash);
   const bool may_have_lost_fence = co_await MayHaveLostFence(bucket, hash);
   if (fence <= bucket.known_fence.value && !may_have_lost_fence) co_return bucket;
-  co_return co_await GetCurrent(name.bucket);
+  bucket = co_await GetCurrent(name.bucket);
+  bucket.known_fence.value = std::max(bucket.known_fence.value, fence);
+  co_return bucket;
 }
 
 Task<bool> BucketCatalog::MayHaveLostFence(const Bucket& bucket, uint64_t hash) {
@@ -283,21 +284,26 @@ Task<std::optional<WriteResult>> BucketCatalog::WriteBehindFence(Bucket bucket, 
       co_await WaitForVersioning(std::move(bucket));
       co_return std::nullopt;
     }
-    Batch fenced_batch = batch;
-    fenced_batch.conditions.insert(fenced_batch.conditions.begin(),
-                                   BucketFences::RequireAtMost(bucket.name, hash, bucket.known_fence.value));
-    WriteResult result = co_await write(std::move(fenced_batch));
-    if (result.failed_condition == 0) {
+    // The lost fence may be that of an enabling, and ConfirmWrite cannot undo an overwrite.
+    bool may_have_lost_fence = false;
+    if (!bucket.IsVersioned()) may_have_lost_fence = co_await MayHaveLostFence(bucket, hash);
+    if (!may_have_lost_fence) {
+      Batch fenced_batch = batch;
+      fenced_batch.conditions.insert(fenced_batch.conditions.begin(),
+                                     BucketFences::RequireAtMost(bucket.name, hash, bucket.known_fence.value));
+      WriteResult result = co_await write(std::move(fenced_batch));
+      if (result.failed_condition != 0) {
+        if (result.failed_condition) --*result.failed_condition;
+        const bool exists = co_await ConfirmWrite(bucket, kind, std::move(native_key), result.version);
+        co_return exists ? std::optional(result) : std::nullopt;
+      }
       KASKADE_COVER("s3_write_meets_a_fence");
-      co_await fences_.ReadFence(bucket.name, hash);
-      current = co_await Find(bucket.name);
-      if (!current || current->id != bucket.id) co_return std::nullopt;
-      bucket = *current;
-      continue;
     }
-    if (result.failed_condition) --*result.failed_condition;
-    const bool exists = co_await ConfirmWrite(bucket, kind, std::move(native_key), result.version);
-    co_return exists ? std::optional(result) : std::nullopt;
+    const FenceValue fence = co_await fences_.ReadFence(bucket.name, hash);
+    current = co_await Find(bucket.name);
+    if (!current || current->id != bucket.id) co_return std::nullopt;
+    bucket = *current;
+    bucket.known_fence.value = std::max(bucket.known_fence.value, fence);
   }
 }
 

@@ -7,13 +7,15 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
-#include "gateway/runtime/request_scope.h"
+#include "gateway/runtime/task_group.h"
 
 namespace kaskade::gateway {
 namespace {
 
 constexpr size_t kMaxConcurrentWriteCount = 1024;
 constexpr size_t kDigitCount = 16;
+// No restore of the site, which stops all nodes and replaces their disks' contents, takes less time.
+constexpr Duration kMaxObservationAge = 1s;
 
 std::string MakeFenceKey(std::string_view name_prefix, std::string_view bucket_name, uint64_t hash) {
   return MakeGroupLocalKey(fmt::format(FMT_COMPILE("{}{}"), name_prefix, BucketFences::GetSlot(bucket_name)), hash);
@@ -41,8 +43,22 @@ FenceValue ParseTag(const ObjectInfo& fence) {
 size_t BucketFences::GetSlot(std::string_view bucket_name) { return HashKey(bucket_name) % kSlotCount; }
 
 KnownFence BucketFences::GetKnown(std::string_view bucket_name) const {
-  const auto value = values_.find(GetSlot(bucket_name));
-  return {value != values_.end() ? value->second : FenceValue(), lineage_};
+  const auto observation = observations_.find(GetSlot(bucket_name));
+  return {observation != observations_.end() ? observation->second.value : FenceValue(), lineage_};
+}
+
+Task<KnownFence> BucketFences::ConfirmKnown(std::string bucket_name) {
+  Observation& known = observations_[GetSlot(bucket_name)];
+  const TimePoint start_time = storage_.GetExecutor().ReadClock().now;
+  if (known.value != FenceValue() && known.expiry_time <= start_time) {
+    co_await RunWithTimeout(storage_, ReadFence(bucket_name, known.hash), 2 * storage_.GetReadLatency());
+    if (known.expiry_time <= start_time) known = Observation();
+  }
+  if (const uint64_t hash = lineage_hash_; lineage_ != 0) {
+    const uint64_t lineage = co_await ReadLineage(hash);
+    if (hash == lineage_hash_) lineage_ = lineage;
+  }
+  co_return GetKnown(bucket_name);
 }
 
 KeyCondition BucketFences::RequireAtMost(std::string_view bucket_name, uint64_t hash, FenceValue value,
@@ -56,23 +72,33 @@ KeyCondition BucketFences::RequireAtMost(std::string_view bucket_name, uint64_t 
 Task<FenceValue> BucketFences::ReadFence(std::string bucket_name, uint64_t hash) {
   const std::optional<ObjectInfo> fence = co_await storage_.Head(MakeFenceKey(name_prefix_, bucket_name, hash));
   const FenceValue value = fence ? ParseTag(*fence) : FenceValue();
-  FenceValue& known_value = values_[GetSlot(bucket_name)];
-  known_value = std::max(known_value, value);
+  const TimePoint now = storage_.GetExecutor().ReadClock().now;
+  Observation& known = observations_[GetSlot(bucket_name)];
+  if (value >= known.value || known.expiry_time <= now) known = {value, hash, now + kMaxObservationAge};
   co_return value;
 }
 
 Task<uint64_t> BucketFences::ReadLineage(uint64_t hash) {
   const KeyLocation location = co_await storage_.Locate(MakeRoutedKey({}, hash));
-  lineage_ = std::max(lineage_, location.lineage);
+  if (location.lineage > lineage_) std::tie(lineage_, lineage_hash_) = std::pair(location.lineage, hash);
   co_return location.lineage;
 }
 
-// After one whole pass this gateway knows every earlier value, so a higher one in the next pass is of a later call.
+Task<bool> BucketFences::WriteFence(std::string bucket_name, uint64_t hash, FenceValue limit, FenceValue value) {
+  Batch batch;
+  batch.conditions.push_back(RequireAtMost(bucket_name, hash, limit, name_prefix_));
+  const Metadata metadata = AddReclaimEntry({{kTagMetadataName, FormatTag(value)}});
+  const WriteResult write =
+      co_await storage_.PutBatch(MakeFenceKey(name_prefix_, bucket_name, hash), Bytes(), metadata, std::move(batch));
+  co_return write.version.has_value();
+}
+
+// After one whole pass `highest` covers every earlier value, so a higher one in the next pass is of a later call.
 Task<> BucketFences::Raise(std::string bucket_name) {
-  co_await ReadFence(bucket_name, 0);  // All groups usually agree, and then one pass suffices.
+  FenceValue highest = co_await ReadFence(bucket_name, 0);  // All groups usually agree, and then one pass suffices.
   bool knows_all_values = KASKADE_PLANTED_BUG("s3_fence_trusts_one_group");
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    const PassResult result = co_await RunPass(bucket_name);
+    const PassResult result = co_await RunPass(bucket_name, highest);
     if (result == PassResult::kLineageChanged) continue;
     if (result == PassResult::kRaisedAll || std::exchange(knows_all_values, true)) co_return;
     KASKADE_COVER("s3_fence_needs_a_second_pass");
@@ -80,33 +106,30 @@ Task<> BucketFences::Raise(std::string bucket_name) {
   ThrowTooManyConflicts();
 }
 
-Task<BucketFences::PassResult> BucketFences::RunPass(const std::string& bucket_name) {
+Task<BucketFences::PassResult> BucketFences::RunPass(const std::string& bucket_name, FenceValue& highest) {
+  uint64_t lineage = 0;
   std::vector<uint64_t> first_hashes = {0};  // Of each group, followed by 0.
   do {
     const KeyLocation location = co_await storage_.Locate(MakeRoutedKey({}, first_hashes.back()));
-    lineage_ = std::max(lineage_, location.lineage);
+    lineage = std::max(lineage, location.lineage);
     first_hashes.push_back(location.last_hash + 1);
   } while (first_hashes.back() != 0);
-  const uint64_t lineage = lineage_;
-  const FenceValue previous =
-      std::max(GetKnown(bucket_name).value, {KASKADE_PLANTED_BUG("s3_fence_without_lineage") ? 0 : lineage, 0});
-  const Metadata metadata = AddReclaimEntry({{kTagMetadataName, FormatTag({previous.lineage, previous.count + 1})}});
+  const FenceValue previous = std::max(highest, {KASKADE_PLANTED_BUG("s3_fence_without_lineage") ? 0 : lineage, 0});
+  const FenceValue next{previous.lineage, previous.count + 1};
 
   PassResult result = PassResult::kRaisedAll;
   RequestScope* scope = co_await CurrentScope();
   const auto raise_group = [&](size_t index) -> Task<> {
     // After a split the write may have reached only the first child, so the others follow.
     for (uint64_t hash = first_hashes[index];;) {
-      const std::string key = MakeFenceKey(name_prefix_, bucket_name, hash);
-      Batch batch;
-      batch.conditions.push_back(RequireAtMost(bucket_name, hash, previous, name_prefix_));
-      const WriteResult write = co_await storage_.PutBatch(key, Bytes(), metadata, std::move(batch));
-      if (!write.version) {
-        co_await ReadFence(bucket_name, hash);
+      const bool is_raised = co_await WriteFence(bucket_name, hash, previous, next);
+      if (!is_raised) {
+        const FenceValue value = co_await ReadFence(bucket_name, hash);
+        highest = std::max(highest, value);
         result = std::max(result, PassResult::kFoundHigher);
       }
       // A loss may have taken the highest value.
-      const KeyLocation location = co_await storage_.Locate(key);
+      const KeyLocation location = co_await storage_.Locate(MakeRoutedKey({}, hash));
       if (location.lineage > lineage) result = PassResult::kLineageChanged;
       if (location.last_hash >= first_hashes[index + 1] - 1) break;
       hash = location.last_hash + 1;

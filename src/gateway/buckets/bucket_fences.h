@@ -37,7 +37,12 @@ class BucketFences {
       : storage_(storage), name_prefix_(name_prefix) {}
 
   static size_t GetSlot(std::string_view bucket_name);
+  // Returns what this gateway has seen. That may be from before a restore of the site, which lowers fences and lineages
+  // without a new lineage.
   KnownFence GetKnown(std::string_view bucket_name) const;
+  // The same, but first reads a value again unless it is recent, and forgets it if that fails. A lower value is always
+  // safe, and only this result may admit writes.
+  Task<KnownFence> ConfirmKnown(std::string bucket_name);
   // Returns the condition, for a write of keys with `hash`, that the fence has not passed `value`.
   static KeyCondition RequireAtMost(std::string_view bucket_name, uint64_t hash, FenceValue value,
                                     std::string_view name_prefix = kFenceNamePrefix);
@@ -46,19 +51,28 @@ class BucketFences {
   Task<FenceValue> ReadFence(std::string bucket_name, uint64_t hash);
   Task<uint64_t> ReadLineage(uint64_t hash);
 
+  // Writes `value` in the group of `hash`, unless the fence has passed `limit` there. Returns whether it did.
+  Task<bool> WriteFence(std::string bucket_name, uint64_t hash, FenceValue limit, FenceValue value);
   // Raises the fence in every group above all values that any gateway knew before the call.
   Task<> Raise(std::string bucket_name);
 
  private:
   enum class PassResult : uint8_t { kRaisedAll, kFoundHigher, kLineageChanged };
 
-  // Writes a value above the known one into each group that has a lower one, and reads the others.
-  Task<PassResult> RunPass(const std::string& bucket_name);
+  struct Observation {
+    FenceValue value;
+    uint64_t hash = 0;  // Selects the group that had `value`.
+    TimePoint expiry_time = TimePoint::min();
+  };
+
+  // Writes a value above `highest` into each group that has not passed it, and raises `highest` to the others' values.
+  Task<PassResult> RunPass(const std::string& bucket_name, FenceValue& highest);
 
   Storage& storage_;
   const std::string_view name_prefix_;
-  std::map<size_t, FenceValue> values_;  // By slot.
+  std::map<size_t, Observation> observations_;  // By slot.
   uint64_t lineage_ = 0;
+  uint64_t lineage_hash_ = 0;  // Selects the group that had `lineage_`.
 };
 
 }  // namespace kaskade::gateway

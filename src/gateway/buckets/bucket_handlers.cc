@@ -131,8 +131,8 @@ Task<HttpResponse> HandlePutBucketVersioning(Context& context) {
   const std::string document = co_await context.body.ReadDocument(context.storage.GetExecutor());
   ValidateVersioningConfiguration(document);
   const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
-  if (bucket.IsVersioned()) co_return HttpResponse();
-  const bool has_legacy_uploads = co_await legacy::HasUnconvertedUploads(context.storage);
+  bool has_legacy_uploads = false;
+  if (!bucket.IsVersioned()) has_legacy_uploads = co_await legacy::HasUnconvertedUploads(context.storage);
   if (has_legacy_uploads) {
     throw S3Error(kInvalidBucketState,
                   "Versioning is available once the multipart uploads of earlier releases are converted.");

@@ -5,6 +5,7 @@
 #include "base/instrumentation.h"
 #include "base/log.h"
 #include "gateway/runtime/task_group.h"
+#include "gateway/versions/version_keys.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kCopyMajority = kBucketCopyCount / 2 + 1;
 // A lookup asks a further copy after this time without an answer.
 constexpr Duration kHedgeDelay = 10ms;
+// The markers are empty keys beside the replicas of the bucket's documents, and as many as its copies.
+constexpr std::string_view kVersioningMarkerName = "versioning";
 
 bool IsUnfinished(BucketState state) { return state == BucketState::kCreating || state == BucketState::kUnindexed; }
 
@@ -120,10 +123,17 @@ Task<std::optional<Bucket>> BucketRecords::ReadPrimary(std::string name) {
     std::optional<Bucket> bucket = DecodeBucket(name, *info);
     if (!bucket) co_return std::nullopt;
     if (bucket->state != BucketState::kRestoring) {
-      bool is_obsolete = co_await storage_.MayBeRolledBack(*info);
-      if (is_obsolete) is_obsolete = co_await HasEnded(*bucket);
-      if (!is_obsolete) co_return bucket;
-      co_await storage_.Delete(GetBucketKey(name), RequireVersion(bucket->version));
+      const bool may_be_rolled_back = co_await storage_.MayBeRolledBack(*info);
+      if (!may_be_rolled_back) co_return bucket;
+      const bool is_obsolete = co_await HasEnded(*bucket);
+      if (is_obsolete) {
+        co_await storage_.Delete(GetBucketKey(name), RequireVersion(bucket->version));
+        continue;
+      }
+      const bool was_enabled = co_await WasVersioningEnabled(*bucket);
+      if (bucket->IsVersioned() || !was_enabled) co_return bucket;
+      bucket->versioning = Versioning::kEnabled;
+      co_await WritePrimary(*bucket);
       continue;
     }
     // A whole deletion may have run between the read of the copy and the write of this record.
@@ -132,6 +142,8 @@ Task<std::optional<Bucket>> BucketRecords::ReadPrimary(std::string name) {
       co_await RevokeCopies(name);
       co_await storage_.Delete(GetBucketKey(name), RequireVersion(bucket->version));
     } else {
+      const bool was_enabled = co_await WasVersioningEnabled(*bucket);
+      if (was_enabled) bucket->versioning = Versioning::kEnabled;
       bucket->state = BucketState::kAdopted;
       co_await WritePrimary(*bucket);
     }
@@ -164,6 +176,45 @@ Task<bool> BucketRecords::HasEnded(const Bucket& bucket) {
   if (!copy || copy->id == bucket.id) co_return false;
   // If both records are older than a loss, and both tombstones are missing, only the creation times tell them apart.
   co_return !copy->is_suspect || copy->record.created_unix_us > bucket.record.created_unix_us;
+}
+
+// Versioning cannot be suspended, so any trace of it is a proof. An enabling revokes all copies, so one without
+// versioning disproves it, unless that revocation may have been lost.
+Task<bool> BucketRecords::WasVersioningEnabled(const Bucket& bucket) {
+  if (bucket.IsVersioned()) co_return true;
+  if (KASKADE_PLANTED_BUG("s3_rolled_back_versioning_is_trusted")) co_return false;
+  const auto result = std::make_shared<LookupResult>();
+  TaskGroup reads(storage_);
+  for (size_t copy = 0; copy < kBucketCopyCount; ++copy) reads.Start(ReadCopy(bucket.name, copy, result));
+  while (!result->decided && reads.GetRunningCount() != 0) co_await reads.WaitForEvent();
+  const auto shows_enabling = [&](const Bucket& copy) { return copy.id == bucket.id && copy.IsVersioned(); };
+  if (std::ranges::any_of(result->suspect_copies, shows_enabling)) co_return true;
+  if (result->bucket && result->bucket->id == bucket.id) co_return result->bucket->IsVersioned();
+  reads.RethrowFailure();
+  const bool has_marker = co_await HasKeys(bucket.GetDocumentPrefix(kVersioningMarkerName));
+  if (has_marker) co_return true;
+  co_return co_await HasKeys(bucket.GetKeyPrefix(kVersionPrefix));  // Release 0.3.0 wrote no markers.
+}
+
+Task<> BucketRecords::WriteVersioningMarkers(BucketIdentity bucket) {
+  const auto write_marker = [](Storage& storage, std::string key) -> Task<> {
+    co_await storage.Put(std::move(key), Bytes(), AddReclaimEntry(Metadata()), RequireVersion(std::nullopt));
+  };
+  TaskGroup writes(storage_);
+  for (size_t marker = 0; marker < kBucketCopyCount; ++marker) {
+    writes.Start(write_marker(storage_, bucket.GetDocumentPrefix(kVersioningMarkerName) + std::to_string(marker)));
+  }
+  try {
+    co_await writes.WaitForSuccesses(kCopyMajority);
+  } catch (const S3Error& error) {
+    throw S3Error(kInternalError, "Versioning is enabled, but may not survive the loss of a group: {}", error.what());
+  }
+}
+
+Task<bool> BucketRecords::HasKeys(std::string prefix) {
+  const ListOptions options{.prefix = std::move(prefix), .limit = 1, .bypasses_index = true};
+  const ListPage page = co_await storage_.List(options);
+  co_return !page.objects.empty();
 }
 
 // A deletion that has revoked the copies may still fail, so a missing primary record is no proof after a loss.
@@ -249,7 +300,11 @@ Task<> BucketRecords::WriteCopy(BucketIdentity indexed, size_t copy) {
     if (!info) version = co_await storage_.Put(key, Bytes(), Metadata(), RequireVersion(std::nullopt));
     if (!version) continue;
     const std::optional<ObjectInfo> primary = co_await storage_.Head(GetBucketKey(name));
-    const std::optional<Bucket> bucket = primary ? DecodeBucket(name, *primary) : std::nullopt;
+    std::optional<Bucket> bucket = primary ? DecodeBucket(name, *primary) : std::nullopt;
+    if (bucket) {
+      const bool may_be_rolled_back = co_await storage_.MayBeRolledBack(*primary);
+      if (may_be_rolled_back) bucket = co_await ReadPrimary(name);
+    }
     // A later bucket of this name may not be in the index yet, which a copy would imply.
     const bool is_indexed = bucket && ((bucket->id == indexed.id && bucket->state != BucketState::kCreating) ||
                                        KASKADE_PLANTED_BUG("s3_copy_of_unindexed_bucket"));

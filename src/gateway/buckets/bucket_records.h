@@ -46,7 +46,8 @@ class BucketRecords {
 
   // Reads a copy, or the primary record if no copy answers with the bucket. Linearizable.
   Task<std::optional<Bucket>> Lookup(std::string name, std::shared_ptr<LookupState> state);
-  // Reads the primary record, and restores it from a copy or the index if it was lost. It may be in state kCreating.
+  // Reads the primary record, and restores it from a copy or the index if it was lost, and its versioning if that was.
+  // It may be in state kCreating.
   Task<std::optional<Bucket>> ReadPrimary(std::string name);
   // Writes `bucket` if its primary record still has `bucket.version`, or is absent if that is unset.
   Task<std::optional<Version>> WritePrimary(const Bucket& bucket);
@@ -54,6 +55,11 @@ class BucketRecords {
   Task<> FinishCreation(Bucket bucket);
   // Adds `bucket` to the index, and writes its missing copies. Waits for most of them.
   Task<> Publish(BucketIdentity bucket);
+
+  // Records a completed enabling of versioning in keys that no change revokes. Every failure is an InternalError.
+  Task<> WriteVersioningMarkers(BucketIdentity bucket);
+  // Whether a native key starts with `prefix`. Needs every group.
+  Task<bool> HasKeys(std::string prefix);
 
   // The steps of a deletion, after `record.deleting` is set. CommitDeletion returns false if the record has changed.
   Task<> RevokeCopies(std::string name);
@@ -87,6 +93,8 @@ class BucketRecords {
   Task<std::optional<Bucket>> FindSurvivingCopy(std::string name);
   // Whether `bucket`, whose primary record may have been rolled back, has a tombstone or a successor.
   Task<bool> HasEnded(const Bucket& bucket);
+  // Whether an enabling of versioning has completed for `bucket`, whose primary record may have lost that.
+  Task<bool> WasVersioningEnabled(const Bucket& bucket);
   // Returns the bucket that the index names, if the group of its primary record has lost data and it has no tombstone.
   Task<std::optional<Bucket>> FindLostBucket(std::string name);
   Task<> AddToIndex(const BucketIdentity& bucket);

@@ -8,7 +8,7 @@ struct ListedBucket {
   bool IsIntact() const {
     const auto is_current = [&](const ObjectInfo& info) {
       const std::optional<Bucket> copy = BucketRecords::DecodeBucket(name, info);
-      return copy && copy->id == primary->id;
+      return copy && copy->id == primary->id && copy->versioning == primary->versioning;
     };
     return primary && !primary->IsFlagged() && primary->state == BucketState::kAdopted &&
            copies.size() == kBucketCopyCount && std::ranges::all_of(copies, is_current);
@@ -27,6 +27,24 @@ Task<> DeleteIfObsolete(Storage& storage, BucketRecords& records, const ObjectIn
   if (is_obsolete) co_await storage.Delete(info.key, RequireVersion(info.version));
 }
 
+// A gateway of release 0.3.0 writes copies from a primary record that has lost its versioning.
+Task<> RepairVersioning(Storage& storage, BucketRecords& records, const ListedBucket& listed, Bucket& bucket) {
+  std::set<Versioning> states = {bucket.versioning};
+  for (const ObjectInfo& info : listed.copies) {
+    const std::optional<Bucket> copy = BucketRecords::DecodeBucket(listed.name, info);
+    if (copy && copy->id == bucket.id) states.insert(copy->versioning);
+  }
+  if (states.size() == 1 || !states.contains(Versioning::kEnabled)) co_return;
+  if (std::exchange(bucket.versioning, Versioning::kEnabled) != Versioning::kEnabled) {
+    bucket.version = co_await records.WritePrimary(bucket);
+    if (!bucket.version) ThrowTooManyConflicts();
+  }
+  co_await records.WriteVersioningMarkers(bucket);
+  co_await records.RevokeCopies(bucket.name);
+  BucketFences fences(storage);
+  co_await fences.Raise(bucket.name);
+}
+
 Task<> RepairBucket(Storage& storage, BucketRecords& records, const ListedBucket& listed) {
   co_await records.FinishDeletion(listed.name);
   for (const ObjectInfo& info : listed.copies) co_await DeleteIfObsolete(storage, records, info);
@@ -41,6 +59,7 @@ Task<> RepairBucket(Storage& storage, BucketRecords& records, const ListedBucket
     const std::optional<Bucket> copy = BucketRecords::DecodeBucket(listed.name, info);
     if (copy && copy->id != bucket->id) co_await storage.Delete(info.key, RequireVersion(info.version));
   }
+  co_await RepairVersioning(storage, records, listed, *bucket);
   co_await records.FinishCreation(*bucket);
   // The gateway of this change may have died. If not, a deletion starts again, and an enabling fails.
   if (bucket->IsFlagged()) {

@@ -89,6 +89,7 @@ Task<std::optional<std::string>> BucketSweeper::SweepPage(std::string_view prefi
 
 Task<bool> BucketSweeper::IsGarbage(std::string_view prefix, const BucketIdentity& bucket) {
   const bool is_deleted = co_await buckets_.GetRecords().IsDeleted(bucket);
+  if (!is_deleted) deletion_seen_times_.erase(bucket.id);  // A restore of the site has undone the deletion.
   if (!is_deleted && prefix == kOpenUploadPrefix) co_return co_await IsAbsentWithoutLoss(bucket);
   if (!is_deleted || (prefix != kPartDataPrefix && prefix != kPartRecordPrefix)) co_return is_deleted;
   if (KASKADE_PLANTED_BUG("s3_deleted_bucket_has_no_grace_period")) co_return true;

@@ -11,6 +11,12 @@ Task<std::string> ReadBucketDocument(Context& context, std::string_view name, Er
   const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
   BucketDocument document(context.storage, bucket, name);
   std::string text = co_await document.Read();
+  if (document.IsSuspended()) {
+    throw S3Error(absence_code,
+                  "The {} configuration of the bucket '{}' is not in force, since restarted groups may have lost its "
+                  "latest change. Put it again.",
+                  name, bucket.name);
+  }
   if (text.empty()) throw S3Error(absence_code, "The bucket '{}' has no {} configuration.", bucket.name, name);
   co_return text;
 }

@@ -111,6 +111,10 @@ Task<std::shared_ptr<BucketLifecycle>> ReadLifecycle(Storage& storage, BucketCat
   if (!bucket) co_return nullptr;
   BucketDocument document(storage, *bucket, kLifecycleDocument);
   const std::string text = co_await document.Read();
+  if (document.IsSuspended()) {
+    spdlog::warn("the lifecycle rules of the bucket {} may have lost a change, and wait until they are put again",
+                 name);
+  }
   if (text.empty()) co_return nullptr;
   co_return std::make_shared<BucketLifecycle>(storage, buckets, *bucket, LifecycleConfiguration::ParseDocument(text),
                                               day_length);

@@ -27,19 +27,21 @@ Task<> RulePermission::RevokeEarlierRevisions(Storage& storage, BucketCatalog& b
 Task<bool> RulePermission::IsCurrent() {
   const TimePoint min_read_time = storage_.GetExecutor().ReadClock().now - max_read_age_;
   const FenceValue min_fence = fences_.GetKnown(bucket_.name).value;
-  while (read_time_ < min_read_time || fence_ < min_fence) {
+  while (read_time_ < min_read_time || fence_ < std::min(min_fence, fences_.GetKnown(bucket_.name).value)) {
     if (is_reading_) {
       co_await waiters_.Wait();
       continue;
     }
     is_reading_ = true;
     const TimePoint start_time = storage_.GetExecutor().ReadClock().now;
-    const FenceValue known_fence = fences_.GetKnown(bucket_.name).value;
+    const std::optional<KnownFence> known_fence =
+        co_await RunWithTimeout(storage_, fences_.ConfirmKnown(bucket_.name), kReadTimeout);
     BucketDocument document(storage_, bucket_, kLifecycleDocument);
-    const std::optional<std::string> text = co_await RunWithTimeout(storage_, document.Read(), kReadTimeout);
+    std::optional<std::string> text;
+    if (known_fence) text = co_await RunWithTimeout(storage_, document.Read(), kReadTimeout);
     is_current_ = text ? std::optional(text->starts_with(revision_)) : std::nullopt;
     read_time_ = start_time;
-    fence_ = known_fence;
+    fence_ = known_fence.value_or(fences_.GetKnown(bucket_.name)).value;
     is_reading_ = false;
     waiters_.NotifyAll();
   }

@@ -16,10 +16,12 @@ void CheckExpiry(const History& history, uint32_t object, TimePoint write_time, 
     const TimePoint expiry_time = write_time + rule.day_count * day_length;
     if (!is_for_bucket(change) || !change.MayHaveSucceeded() || rule.day_count == 0 || now < expiry_time) continue;
     if (!rule.covers_bucket && rule.object != object) continue;
+    // A change that its gateway has answered, even with an error, overrides no later one.
+    const Interval interval = change.response.error == "InternalError" ? change.interval : change.GetEffectInterval();
     // An action may rely on a read of the rules from a "second" before its start.
     const auto ends_rule = [&](const Operation& later) {
       return is_for_bucket(later) && later.interval.end != 0 && later.response.IsOk() && change.interval.end != 0 &&
-             change.GetEffectInterval().Precedes(later.interval) && later.end_time + day_length / 86'400 < expiry_time;
+             interval.Precedes(later.interval) && later.end_time + day_length / 86'400 < expiry_time;
     };
     if (std::ranges::none_of(history.operations, ends_rule)) return;
   }

@@ -9,6 +9,7 @@
 #include "gateway/versions/version_keys.h"
 #include "simulation/s3/expiry_checks.h"
 #include "simulation/s3/part_checks.h"
+#include "simulation/s3/record_rollback.h"
 #include "simulation/s3/s3_model.h"
 #include "simulation/s3/upload_checks.h"
 #include "simulation/s3/version_checks.h"
@@ -77,6 +78,7 @@ class Simulation {
     if (scenario_.is_exhausted && client_.HasUpgradeEnded()) {
       co_await gateways_.DrawGateway().RunSweep();  // The first pass creates a record.
     }
+    record_rollback_.SaveRecords();
     co_await RunPhase();
     Task<> check = scenario_.loses_group_under_load ? SendToObjects(Action::kGetObject) : CheckStoredBytes();
     co_await check;
@@ -85,6 +87,14 @@ class Simulation {
       if (!has_all_buckets) co_return;
       co_await RunPhase();
       co_await SendToObjects(Action::kGetObject);
+    }
+    if (CanRollBackRecords()) {
+      if (environment_.random.DrawFlag(0.5)) {
+        record_rollback_.SaveRecords();
+        co_await RunPhase();
+      }
+      record_rollback_.RestartGroups();
+      co_await RunPhase();
     }
     co_await DeleteEverything();
   }
@@ -105,6 +115,11 @@ class Simulation {
   Duration GetFaultTime() const { return fault_time_; }
 
  private:
+  bool CanRollBackRecords() const {
+    return (scenario_.has_versioning || scenario_.day_length != Duration::zero()) && !scenario_.ends_full &&
+           scenario_.released_request_count == 0 && std::ranges::count(scenario_.actions, Action::kDeleteBucket) == 0;
+  }
+
   // Runs requests and faults, and then lets the sweepers reclaim all garbage.
   Task<> RunPhase() {
     const TimePoint start_time = environment_.GetTime();
@@ -482,6 +497,7 @@ class Simulation {
   GatewayPool gateways_;
   S3Client client_;
   Workload workload_;
+  RecordRollback record_rollback_{environment_, cluster_};
   VersionObserver version_observer_{environment_, client_};
   std::array<std::string, kMaxObjectCount> live_data_;
   std::set<std::string> lost_data_ids_;  // Of the lost records of parts and attempts.
