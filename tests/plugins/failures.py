@@ -41,7 +41,7 @@ def keep_failure(item: pytest.Item, report: pytest.TestReport) -> None:
         copy_smallest_files(cluster.directory, directory)
         report.sections.append((f"logs of {cluster.directory}", cluster.read_log_tails()))
     command = f"KASKADE_TEST_SEED={TEST_SEED} /usr/bin/python3 -m pytest -m '' {shlex.quote(test_id)}"
-    (directory / "report").write_text(f"{command}\n\n{report.longreprtext}\n")
+    (directory / "report").write_text(f"{command}\n\n{report.longreprtext}\n\n{report.capstdout}")
     report.sections.append(("reproduction", f"{command}\nThe files of its clusters are in {directory}"))
 
 

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import signal
 import threading
+import time
 
 import pytest
 
@@ -63,12 +64,27 @@ def test_retries_through_failovers_succeed_once(record_load, generator, select_b
         assert_no_new_members(cluster)
 
 
+def wait_for_payloads(cluster, node, payloads):
+    """Polls often, since after 200 ms a primary appends a stall mark, which proves its entries uncommitted."""
+    deadline = time.monotonic() + 20
+    while not all(map(read_segments(cluster, node).__contains__, payloads)):
+        assert time.monotonic() < deadline, f"timeout after 20 s: node {node} has each payload"
+        time.sleep(0.005)
+
+
 def damage_payloads(cluster, node, payloads):
     for path in list_segments(cluster, node):
         content = path.read_bytes()
         for payload in payloads:
             content = content.replace(payload, payload[::-1])
         path.write_bytes(content)
+
+
+def find_serving_row(cluster):
+    """Returns the output of `explain` for group 0 if the primary in it is the only member that acts as one."""
+    row = cluster.run_json("explain", 0)
+    primaries = [member["node"] for member in row["members"] if "primary, serving" in member.get("description", "")]
+    return row if primaries == [row["primary"]] else None
 
 
 def is_only_survivor_registered(cluster):
@@ -96,15 +112,16 @@ def test_retry_of_a_write_with_one_copy_is_not_acknowledged(
         for action in ("kill", "restart"):  # Gives the stores a term that the snapshot lacks.
             apply_faults(cluster, action, *range(4))
     cluster.wait_until_clean()
-    row = cluster.run_json("explain", 0)
-    primary = row["primary"]
-    followers = generator.sample(sorted(set(row["voters"]) - {primary}), 2)
-    wiped_nodes = followers[:1] if recovery == "peering" else followers
     with contextlib.ExitStack() as stack:
         client = stack.enter_context(contextlib.closing(NativeClient(cluster.config_path, 60_000)))
         pool = stack.enter_context(concurrent.futures.ThreadPoolExecutor(PUT_COUNT))
         recorder = Recorder(request.node.name, client, {})
         recorder.create_objects(PUT_COUNT, PUT_SIZE)
+        # A slow primary may have lost its group to a ballot during those puts.
+        row = wait_until(lambda: find_serving_row(cluster), "the map names the serving primary")
+        primary = row["primary"]
+        followers = generator.sample(sorted(set(row["voters"]) - {primary}), 2)
+        wiped_nodes = followers[:1] if recovery == "peering" else followers
         values = {key: f"retried {key}:{PUT_SIZE}" for key in recorder.unique_keys}
         payloads = [create_payload(value) for value in values.values()]
 
@@ -116,8 +133,7 @@ def test_retry_of_a_write_with_one_copy_is_not_acknowledged(
         apply_faults(cluster, "pause", *followers)
         select_build("old")
         replies = pool.map(overwrite_key, values)
-        for payload in payloads:
-            wait_until(lambda: payload in read_segments(cluster, primary), "the primary has each payload", timeout_s=20)
+        wait_for_payloads(cluster, primary, payloads)
         send_signal(cluster, signal.SIGKILL, *range(4))
         apply_faults(cluster, "kill", *range(4))
         apply_faults(cluster, "wipe", *wiped_nodes)
