@@ -15,3 +15,9 @@ def assert_promise(holds: object, description: object) -> None:
 def mark_known_issue(reason: str, is_certain: bool = True) -> pytest.MarkDecorator:
     """Expects a PromiseViolation. With `is_certain`, a test that passes fails the run, so that its mark is removed."""
     return pytest.mark.xfail(reason=reason, raises=PromiseViolation, strict=is_certain)
+
+
+def parametrize_trigger(mark: pytest.MarkDecorator) -> pytest.MarkDecorator:
+    """Adds the case `has_trigger=True` with `mark`, and a long control without the trigger, which must pass."""
+    cases = [pytest.param(True, marks=mark, id="trigger"), pytest.param(False, marks=pytest.mark.long, id="control")]
+    return pytest.mark.parametrize("has_trigger", cases)

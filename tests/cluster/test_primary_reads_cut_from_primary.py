@@ -4,8 +4,8 @@ import subprocess
 
 import pytest
 
-from cluster.c_api import LIBRARY_PATH
-from cluster.harness import BINARY, REPOSITORY
+from cluster.client_programs import compile_client
+from cluster.harness import BINARY
 from cluster.known_issues import assert_promise
 from cluster.test_client_cut_from_primary import CLIENT_GROUP_ID, FIRST_NODE_PORT
 
@@ -24,9 +24,7 @@ int main(int, char** argv) {
 
 
 def test_get_succeeds_through_the_other_voters(network, start_cluster, tmp_path):
-    program = tmp_path / "program"
-    command = ["g++", "-std=c++20", f"-I{REPOSITORY / 'include'}", "-xc++", "-", "-xnone", LIBRARY_PATH, "-o", program]
-    subprocess.run([*command, f"-Wl,-rpath,{LIBRARY_PATH.parent}"], input=PROGRAM.encode(), check=True)
+    program = compile_client(PROGRAM, tmp_path / "program")
     cluster = start_cluster(nodes=3, groups=1)
     cluster.put_object("key", b"value")
     port = FIRST_NODE_PORT + cluster.run_json("locate", "key")["primary"]
