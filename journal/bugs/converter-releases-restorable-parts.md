@@ -13,6 +13,6 @@ A later version proves a replacement only if it has the term of the version that
 Teaching the collector and `restore-previous` about unconverted objects was rejected: the restored object would stay unconverted, and its parts would leak.
 
 **Cost.** Two listings of one group and a read for each replaced upload. The conversion, and so PutBucketVersioning, waits until such a key is restored, overwritten or deleted; the gateway logs the key.
-After a loss, the parts of more replaced objects stay until their bucket is deleted. A garbage record that the converter of 0.3.0 has already written for such an object stays in effect.
+After a loss, the parts of more replaced objects stay until their bucket is deleted. If the converter of 0.3.0 has already written a garbage record for a retained object, `restore-previous` deletes it, and names it in the restored object (`test_restore_previous_after_earlier_conversion.py`).
 
 **Tests.** `RetainedObjectConversionTest` and `ConversionTest.PartsOfALostObjectStayIfItsKeyIsWrittenAgain`.

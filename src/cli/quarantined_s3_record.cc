@@ -10,11 +10,6 @@
 namespace kaskade {
 namespace {
 
-template <typename Record>
-std::optional<Record> TryDecodeRecord(const ObjectInfo& info) {
-  return gateway::HasRecord(info) ? Decode<Record>(info.metadata.at(gateway::kRecordName)) : std::nullopt;
-}
-
 // Returns the keys of the parts of `object`, or nothing if their list cannot be read.
 std::optional<std::set<std::string>> ReadPartKeys(Client& client, const S3Name& name, const ObjectInfo& object) {
   const auto payload = WaitForCallback<Result<Object>>([&](auto done) { client.Get(object.key, {}, done); });

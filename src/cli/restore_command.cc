@@ -4,9 +4,11 @@
 #include "cli/gateway_session.h"
 #include "cli/object_format.h"
 #include "cli/s3_name.h"
+#include "gateway/multipart/upload_keys.h"
 #include "gateway/objects/object_writer.h"
 #include "gateway/versions/version_store.h"
 #include "kaskade/blocking.h"
+#include "map/record_metadata.h"
 #include "map/retained_key.h"
 #include "wire/key_access.h"
 
@@ -36,6 +38,21 @@ Status CheckPayloadIsLost(Client& client, const ObjectInfo& current) {
   }
   if (status.code() == StatusCode::kCorrupted) return {};
   return status.AddContext("nothing is restored, since the current version is not known to be lost");
+}
+
+// A multipart object of release 0.2.0 names no garbage key, but the converter of 0.3.0 may have put that key for it.
+Status AddGarbageKeyOfLegacyObject(Client& client, const ObjectInfo& object, PutOptions& options) {
+  const std::optional<S3Name> name = ParseS3Name(object.key);
+  const auto record = TryDecodeRecord<gateway::ObjectRecord>(object);
+  if (!name || !record || record->part_count == 0 || object.metadata.contains(kGarbageKeyMetadataName)) return {};
+  const auto location = WaitForCallback<Result<KeyLocation>>([&](auto done) { client.Locate(object.key, done); });
+  if (!location.ok() || !location->supports_batches) return location.status();
+  const std::string key = gateway::UploadKeys::Make(name->bucket, name->key, record->upload_id).GetGarbageKey();
+  const auto garbage = WaitForCallback<Result<ObjectInfo>>([&](auto done) { client.Head(key, done); });
+  if (garbage.ok()) options.metadata[kGarbageKeyMetadataName] = key;
+  if (garbage.code() != StatusCode::kNotFound) return garbage.status();
+  options.batch.conditions.push_back({key, KeyCondition::Kind::kAbsent});
+  return {};
 }
 
 Result<ObjectInfo> RestorePreviousS3Version(GatewaySession& session, const S3Name& name, bool is_dry_run) {
@@ -78,7 +95,8 @@ Status ConsumeChunks(const ChunkReader& read_chunk, const std::function<Status(c
 }
 
 Result<Version> UploadChunks(Client& client, const std::string& key, const ChunkReader& read_chunk,
-                             const PutOptions& options) {
+                             PutOptions options) {
+  options.metadata.erase(kMoveSourceMetadataName);  // It would make the put a move.
   const std::shared_ptr<Upload> upload = client.StartUpload(key);
   KASKADE_RETURN_IF_ERROR(ConsumeChunks(read_chunk, [&](const Bytes& data) {
     return WaitForCallback<Status>([&](auto done) { upload->Write(data, done); });
@@ -97,6 +115,7 @@ Result<ObjectInfo> RestorePreviousValue(Client& client, const std::string& key, 
   if (is_dry_run) return retained;
 
   PutOptions options{retained->metadata, {Condition::Kind::kVersionEquals, current->version}};
+  KASKADE_RETURN_IF_ERROR(AddGarbageKeyOfLegacyObject(client, *retained, options));
   // The lost write has put the value's garbage key.
   const auto garbage_key = options.metadata.find(kGarbageKeyMetadataName);
   if (garbage_key != options.metadata.end() && IsRoutedKey(garbage_key->second))

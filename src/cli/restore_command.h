@@ -14,8 +14,7 @@ Status ConsumeChunks(const ChunkReader& read_chunk, const std::function<Status(c
 inline Status ReadWholeObject(Client& client, const std::string& key) {
   return ConsumeChunks(OpenStoredPayload(client, key), {});
 }
-Result<Version> UploadChunks(Client& client, const std::string& key, const ChunkReader& read_chunk,
-                             const PutOptions& options);
+Result<Version> UploadChunks(Client& client, const std::string& key, const ChunkReader& read_chunk, PutOptions options);
 
 // Rule O: writes the value that its group has retained for the unreadable `key` as a new version, unless `is_dry_run`.
 // Returns that value's description. Fails with kConditionFailed if none is retained, or if `key` changes meanwhile.

@@ -40,6 +40,12 @@ Result<S3Name> ParseS3Url(std::string_view url);
 // Returns nothing unless `native_key` is a key of the S3 gateways.
 std::optional<S3Name> ParseS3Name(const std::string& native_key);
 
+// Returns nothing if `info` has no valid record.
+template <typename Record>
+std::optional<Record> TryDecodeRecord(const ObjectInfo& info) {
+  return gateway::HasRecord(info) ? Decode<Record>(info.metadata.at(gateway::kRecordName)) : std::nullopt;
+}
+
 // Returns S3Name::Describe for an object or a version, and any other key escaped.
 std::string DescribeKey(const std::string& native_key);
 

@@ -6,8 +6,9 @@ import json
 import botocore.exceptions
 
 from cluster.harness import wait_until
-from promises.faults import apply_faults
-from s3.endpoint import run_gateway, start_upload
+from promises.faults import apply_faults, give_up_wiped_disks
+from promises.test_lost_write import LOST_VALUE, destroy_written_payload, get_voters
+from s3.endpoint import get_outcome, run_gateway, start_upload
 
 GATEWAY_OPTIONS = ("--cache-mib=0", "--reader-grace-period-s=1", "--sweep-interval-s=1", "--lifecycle-day-s=1")
 
@@ -66,6 +67,17 @@ def lose_writes(cluster):
     cluster.wait_for_node(2, up=False)
     cluster.wait_for_node(1, up=True)
     cluster.run("declare-lost", "node:2", "--yes")
+
+
+def lose_overwrite(cluster, s3, bucket, key):
+    """In a cluster of 3 nodes and one group, a put of `key` loses its only payload. `s3` must time out soon."""
+    primary, holder, intact_node = get_voters(cluster)
+    s3.put_object(Bucket=bucket, Key="other")  # The gateway now has the bucket in its cache.
+    apply_faults(cluster, "pause", intact_node)
+    cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60000)
+    assert get_outcome(s3.put_object, Bucket=bucket, Key=key, Body=LOST_VALUE) != "OK"
+    destroy_written_payload(cluster, damaged_node=holder, wiped_node=primary)
+    give_up_wiped_disks(cluster)
 
 
 def list_quarantine(cluster, *options):

@@ -6,8 +6,6 @@ import pytest
 
 from cluster.harness import wait_until
 from cluster.status_codes import CONDITION_FAILED, OK
-from promises.faults import apply_faults, give_up_wiped_disks
-from promises.test_lost_write import LOST_VALUE, destroy_written_payload, get_voters
 from s3.endpoint import MIB, generate_bytes, get_outcome, list_part_data, start_upload
 from s3.recovery import (
     declare_nodes_lost,
@@ -15,6 +13,7 @@ from s3.recovery import (
     list_quarantine,
     list_s3_names,
     list_voters,
+    lose_overwrite,
     lose_writes,
     put_parts,
     read_object,
@@ -236,13 +235,7 @@ def test_restore_previous_takes_an_s3_name(start_s3, is_versioned):
     put_object(s3, "film", b"previous")
     cluster.wait_until_clean()
     assert cluster.run("restore-previous", "s3://clips/film", check=False).returncode == CONDITION_FAILED
-    primary, holder, intact_node = get_voters(cluster)
-    put_object(s3, "film", b"previous")  # The gateway now has the bucket in its cache.
-    apply_faults(cluster, "pause", intact_node)
-    cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60000)
-    assert get_outcome(s3.put_object, Bucket="clips", Key="film", Body=LOST_VALUE) != "OK"
-    destroy_written_payload(cluster, damaged_node=holder, wiped_node=primary)
-    give_up_wiped_disks(cluster)
+    lose_overwrite(cluster, s3, "clips", "film")
     wait_until(lambda: b"lacks s3://clips/film" in cluster.run("explain", 0).stdout, "explain names the object")
     assert cluster.run_json("restore-previous", "s3://clips/film", "--dry-run")["size"] == len(b"previous")
     cluster.run("restore-previous", "s3://clips/film")
