@@ -132,6 +132,8 @@ void S3Restorer::RestoreParts(S3RecordSpan records) {
   for (const std::vector<const QuarantineItem*>& parts : std::views::values(needed_parts_by_upload)) {
     const S3Name& owner = owners.at(parts.front());
     const Status status = CheckReadable(session_, owner);
+    if (!status.ok() && !FindLiveVersion(session_, owner.bucket, owner.key, owner.version_id))
+      continue;  // Deleted since.
     for (const QuarantineItem* part : parts) {
       if (!status.ok() && IsInEffect(outcomes_.at(part)))
         outcomes_.at(part) = status.AddContext(fmt::format("it is stored, but {} is unreadable", owner.Describe()));

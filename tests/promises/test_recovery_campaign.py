@@ -65,6 +65,7 @@ class Workload:
         enable_versioning(s3, "versioned")
 
     def get_history(self, bucket, key):
+        print(self.phase, f"s3://{bucket}/{key}")
         self.histories[bucket, key].phases.add(self.phase)
         return self.histories[bucket, key]
 
@@ -154,6 +155,7 @@ def destroy_voters(cluster, workload, generator):
 
 def restore_quarantine(cluster, workload, conflicts):
     """Adds the conflicts that remain to those of each key."""
+    print(cluster.run("quarantine", "list", "--truncated").stdout.decode())
     exit_code, versions = run_restore(cluster, "--all")
     names = list_s3_names(versions, "conflict") | list_s3_names(versions, "failed")
     assert (exit_code == OK) == (not names), [version for version in versions if version["outcome"] == "failed"]
@@ -174,7 +176,7 @@ def restore_quarantine(cluster, workload, conflicts):
                     options = ("--version", version["version"], "--as", "copy", "--overwrite")
                     cluster.run("quarantine", "restore", name, *options)
                     assert cluster.get_object("copy") == expected
-    print(collections.Counter(version["outcome"] for version in versions))
+    print([(version.get("s3_name"), version["outcome"]) for version in versions])
 
 
 def test_runbooks_recover_every_acknowledged_version(start_cluster, generator):
@@ -196,7 +198,7 @@ def test_runbooks_recover_every_acknowledged_version(start_cluster, generator):
         for node in generator.sample(lost_nodes, generator.choice((1, 1, 2))):
             return_disk(cluster, node)
             restore_quarantine(cluster, workload, conflicts)
-            cluster.run("quarantine", "discard", "--prefix", ".s3/", "--yes")
+            print(cluster.run("quarantine", "discard", "--prefix", ".s3/", "--yes").stdout.decode())
             assert list_quarantine(cluster) == []
 
         time.sleep(2)  # The collection of garbage must not take a part of a restored object.
