@@ -75,6 +75,7 @@ struct KeyLocation {
   uint64_t lineage = 0;
   uint64_t last_hash = 0;         // The group has a range of hashes, which ends with this one.
   bool supports_batches = false;  // The cluster version is 3 or more.
+  bool supports_moves = false;    // It is 4 or more.
 };
 
 // A put of unknown size with bounded memory. Make one call at a time. Destruction before Finish abandons the put.

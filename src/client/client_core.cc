@@ -130,7 +130,8 @@ class ClientCoreImpl final : public ClientCore {
       done(KeyLocation{.group = group,
                        .lineage = map.groups[group].lineage,
                        .last_hash = (uint64_t{GetGroupRange(map, group).last} << 32) | UINT32_MAX,
-                       .supports_batches = map.HasVersion(ClusterVersion::kUpgradedClients)});
+                       .supports_batches = map.HasVersion(ClusterVersion::kUpgradedClients),
+                       .supports_moves = map.HasVersion(ClusterVersion::kServersAfter030)});
     });
   }
 

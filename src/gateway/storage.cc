@@ -4,6 +4,7 @@
 #include "client/overload.h"
 #include "gateway/runtime/completion.h"
 #include "gateway/s3_error.h"
+#include "wire/batch_rules.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -124,6 +125,18 @@ Task<T> Storage::RunTransfer(uint64_t size, Task<T> transfer) {
 Task<WriteResult> Storage::Copy(ObjectInfo source, std::string key, Metadata metadata, Batch batch) {
   const uint64_t size = source.size;
   return RunTransfer(size, CopyPayload(std::move(source), std::move(key), std::move(metadata), std::move(batch)));
+}
+
+Task<std::optional<WriteResult>> Storage::Move(ObjectInfo source, std::string key, Metadata metadata, Batch batch) {
+  const KeyLocation location = co_await Locate(source.key);
+  if (!location.supports_moves) co_return std::nullopt;
+  metadata[kMoveSourceMetadataName] = source.key;
+  const auto is_decided = [](const WriteResult& result) { return result.version || result.failed_condition; };
+  WriteResult result = co_await PutBatch(key, Bytes(), metadata, batch);
+  // Only the primary knows that the payload is inline, and so must be in the entry.
+  if (!is_decided(result) && source.size <= kMaxChunkSize)
+    result = co_await Copy(std::move(source), std::move(key), std::move(metadata), std::move(batch));
+  co_return is_decided(result) ? std::optional(result) : std::nullopt;
 }
 
 Task<bool> Storage::ReadPayload(ObjectInfo source, const std::function<void(const Bytes&)>& consume) {

@@ -68,6 +68,9 @@ class Storage {
   // PutBatch with the payload of `source`. The result has no version if that version of `source` is gone. Copies wait
   // for each other, so that they need a bounded amount of memory together.
   Task<WriteResult> Copy(ObjectInfo source, std::string key, Metadata metadata, Batch batch);
+  // Like Copy, but `batch` must require the version of `source`, and replace or delete it. A blob is not transferred.
+  // Returns nothing, without an effect, if the cluster cannot move this payload (rule G).
+  Task<std::optional<WriteResult>> Move(ObjectInfo source, std::string key, Metadata metadata, Batch batch);
   // Passes each chunk of the payload of `source` to `consume`, within the memory of the copies. Returns false if that
   // version of `source` is gone.
   Task<bool> ReadPayload(ObjectInfo source, const std::function<void(const Bytes&)>& consume);

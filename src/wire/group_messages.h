@@ -191,6 +191,7 @@ struct BlobRequest {
   TargetSet holders;
   uint64_t nonce = 0;
   LogIndex result_index = 0;  // The primary may have forgotten refusals through this index.
+  Extension<bool> is_move;    // Rule G, from cluster version 4: `blob` and `digest` are those of a record.
 };
 
 struct BlobReply {

@@ -18,7 +18,8 @@ bool IsPrivileged(const WriteRequest& request) {
   const auto is_s3_record = [](const auto& record) {
     return IsS3Key(record.key) || IsS3Key(FindGarbageKey(record.key, record.metadata));
   };
-  if (is_s3_record(request) || IsPrivileged(request.request)) return true;
+  // A move would end the downloads of its source by restricted clients, which read a used blob only under its key.
+  if (is_s3_record(request) || IsPrivileged(request.request) || !FindMoveSource(request).empty()) return true;
   return request.batch && (std::ranges::any_of(request.batch->side_writes, is_s3_record) ||
                            std::ranges::any_of(request.batch->conditions, IsS3Key, &KeyCondition::key));
 }

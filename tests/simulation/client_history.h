@@ -30,6 +30,11 @@ class ClientHistory {
 
   // Returns the ID of a new value of `size` bytes.
   ValueId CreateValue(size_t size);
+  // Returns the ID of a new value with the payload of `value`.
+  ValueId CopyValue(ValueId value) {
+    payloads_.push_back(Bytes(payloads_.at(value)));
+    return payloads_.size() - 1;
+  }
   const Bytes& GetPayload(ValueId value) const { return payloads_.at(value); }
   static Metadata MakeMetadata(ValueId value);
 

@@ -1,7 +1,9 @@
 #include "simulation/client_process.h"
 
+#include "map/record_metadata.h"
 #include "simulation/batch_workload.h"
 #include "simulation/describe.h"
+#include "wire/key_access.h"
 
 namespace kaskade::simulation {
 namespace {
@@ -12,7 +14,8 @@ constexpr auto kLongTimeout = 25s;
 }  // namespace
 
 ClientProcess::ClientProcess(Cluster& cluster, ClientHistory& history, uint64_t id, bool is_verifier)
-    : Process(cluster.environment, cluster.fabric, {Role::kClient, id}),
+    : Process(cluster.environment, cluster.fabric,
+              {Role::kClient, id | (cluster.environment.scenario.uses_moves ? kGatewayIdBit : 0)}),
       cluster_(cluster),
       history_(history),
       is_verifier_(is_verifier) {}
@@ -117,6 +120,7 @@ ByteRange ClientProcess::DrawRange() {
 
 void ClientProcess::StartPut(uint32_t key, bool is_streamed, DoneCallback done) {
   Random& random = environment_.random;
+  if (environment_.scenario.uses_moves && !is_verifier_ && random.DrawFlag(0.4) && StartMove(key, done)) return;
   const uint32_t inline_limit = environment_.scenario.monitor.initial_settings.inline_limit;
   // The verifier's puts must succeed, which a blob need not if it expires within a few message delays.
   const bool allows_blob = !is_verifier_ || environment_.scenario.node.group.blob_expiry >= 200ms;
@@ -160,6 +164,40 @@ void ClientProcess::FinishTransfer(Transfer& transfer, const Status& status) {
   const DoneCallback done = std::move(transfer.done);
   transfers_.remove_if([&](const Transfer& other) { return &other == &transfer; });
   done(status);
+}
+
+bool ClientProcess::StartMove(uint32_t key, DoneCallback& done) {
+  Random& random = environment_.random;
+  const std::vector<std::string>& keys = history_.GetKeys();
+  std::vector<uint32_t> sources;
+  for (uint32_t other = 0; other < keys.size(); ++other) {
+    const std::vector<ClientHistory::SeenValue>& seen = history_.GetSeenValues(other);
+    if (other != key && GetKeyHash(keys[other]) == GetKeyHash(keys[key]) && !seen.empty() &&
+        !history_.GetPayload(seen.back().value).empty())
+      sources.push_back(other);
+  }
+  if (sources.empty()) return false;
+  const uint32_t source = random.DrawElement(sources);
+  const ClientHistory::SeenValue seen = history_.GetSeenValues(source).back();
+  const Operation operation =
+      history_.StartOperation({.value = history_.CopyValue(seen.value), .key = key, .type = Operation::Type::kPut});
+  const std::vector<Operation> side_operations = {
+      {.start_ns = operation.start_ns, .value = history_.CreateValue(0), .key = source, .type = Operation::Type::kPut}};
+  PutOptions options{ClientHistory::MakeMetadata(operation.value)};
+  options.metadata[kMoveSourceMetadataName] = keys[source];
+  options.batch = {{{keys[source], KeyCondition::Kind::kVersionEquals, seen.version}},
+                   {{.key = keys[source], .metadata = ClientHistory::MakeMetadata(side_operations[0].value)}}};
+  const Bytes& payload = history_.GetPayload(seen.value);
+  const bool is_inline = payload.size() <= environment_.scenario.monitor.initial_settings.inline_limit;
+  core_->Put(keys[key], is_inline == random.DrawFlag(0.9) ? payload : Bytes(), std::move(options),
+             [this, operation, side_operations, done = std::move(done)](const Result<Version>& result) {
+               // The refusal of a move says nothing about `key`.
+               const bool is_refused = result.code() == StatusCode::kConditionFailed;
+               history_.FinishWrite(operation, is_refused ? Status(StatusCode::kCancelled, "") : result,
+                                    side_operations);
+               done(result.status());
+             });
+  return true;
 }
 
 void ClientProcess::StartDelete(uint32_t key, DoneCallback done) {

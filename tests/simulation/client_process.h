@@ -43,6 +43,8 @@ class ClientProcess final : public Process {
   PutOptions DrawWriteOptions(Operation& operation, std::vector<Operation>& side_operations);
   ByteRange DrawRange();
   void StartPut(uint32_t key, bool is_streamed, DoneCallback done);
+  // Moves the newest seen value of another key with the hash of `key` to that. Returns false if there is none.
+  bool StartMove(uint32_t key, DoneCallback& done);
   void StartDelete(uint32_t key, DoneCallback done);
   void StartGet(uint32_t key, bool is_streamed, DoneCallback done);
   void StartHead(uint32_t key, DoneCallback done);

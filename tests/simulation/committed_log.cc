@@ -68,6 +68,12 @@ void CommittedLog::Append(const LogEntry& entry, const WriteRequest* request) {
                   static_cast<int>(expected_result));
   }
   if (is_client_write) CheckSideRecords(entry, *request);
+  if (is_client_write && !FindMoveSource(*request).empty()) {
+    const ObjectRecord& source = *FindRecord(std::string(FindMoveSource(*request)));
+    const ObjectRecord& target = entry.record;
+    if (std::tie(source.size, source.crc32c, source.blob) != std::tie(target.size, target.crc32c, target.blob))
+      throw Failure("wrong batch: {} lacks the payload of {}", Describe(entry), Describe(source));
+  }
   AddEntry(entry);
 }
 
@@ -137,6 +143,8 @@ StatusCode CommittedLog::GetExpectedResult(const WriteRequest& request, StatusCo
     if (!EvaluateCondition(request.batch->conditions[index], request.key).value_or(actual_result != failure))
       return failure;
   }
+  // A move is also refused if its payload has the wrong form, or too few voters hold its blob.
+  if (!FindMoveSource(request).empty() && actual_result == StatusCode::kConditionFailed) return actual_result;
   const ObjectRecord* current = FindRecord(request.key);
   const bool is_present = current != nullptr && current->kind == EntryKind::kPut;
   if (request.kind == EntryKind::kDelete && !is_present) return StatusCode::kNotFound;

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/instrumentation.h"
 #include "map/quorum.h"
+#include "map/record_metadata.h"
 #include "map/retained_key.h"
 #include "replication/catch_up/log_only.h"
 #include "simulation/describe.h"
@@ -258,6 +259,17 @@ void Invariants::CheckEntryCopies(GroupId group, LogPosition position) const {
   }
 }
 
+// A blob keeps its damage when it moves.
+size_t Invariants::CountCorruptedCopies(GroupId group, const ObjectRecord& record) const {
+  size_t count = cluster_.corrupted_versions.count({group, record.position.index});
+  if (FindBlobSource(record).empty()) return count;
+  for (const LogEntry& entry : logs_[group].GetEntries()) {
+    if (entry.record.blob == record.blob && entry.index() < record.position.index)
+      count += cluster_.corrupted_versions.count({group, entry.index()});
+  }
+  return count;
+}
+
 void Invariants::CheckPayloadCopies(GroupId group, const ObjectRecord& record) const {
   if (record.kind != EntryKind::kPut || IsLost(group)) return;
   size_t count = 0;
@@ -267,7 +279,7 @@ void Invariants::CheckPayloadCopies(GroupId group, const ObjectRecord& record) c
     count += HoldsPayload(cluster_.FindCopy(image, group), record) ? 1 : 0;
   if (cluster_.rolled_back_disk)
     count += HoldsPayload(cluster_.FindCopy(cluster_.rolled_back_disk->second, group), record) ? 1 : 0;
-  if (count == 0 || count + cluster_.corrupted_versions.count({group, record.position.index}) < 2) {
+  if (count == 0 || count + CountCorruptedCopies(group, record) < 2) {
     throw Failure("payload copies: committed {} of G{} is durable on {} disks", Describe(record), group, count);
   }
 }
@@ -279,7 +291,7 @@ void Invariants::CheckAcknowledgedCopies(const NodeProcess& primary, GroupId gro
     const MemoryGroup* copy = cluster_.FindCopy(image, group);
     return is_put ? HoldsPayload(copy, record) : HoldsEntry(copy, record.position);
   };
-  size_t count = is_put ? cluster_.corrupted_versions.count({group, record.position.index}) : 0;
+  size_t count = is_put ? CountCorruptedCopies(group, record) : 0;
   for (const NodeProcess& node : cluster_.nodes) count += holds(node.GetDurableImage()) ? 1 : 0;
   if (cluster_.rolled_back_disk && holds(cluster_.rolled_back_disk->second)) ++count;
   const Duration lifetime = cluster_.environment.scenario.node.group.confirmation_lifetime;

@@ -63,6 +63,7 @@ class Invariants final : public StoreObserver {
   // The node stores the leaf `group` under `stored_id`.
   void CheckCopiedRecords(NodeId node, GroupId group, GroupId stored_id, const GroupSnapshot& snapshot) const;
   void CheckEntryCopies(GroupId group, LogPosition position) const;
+  size_t CountCorruptedCopies(GroupId group, const ObjectRecord& record) const;
   void CheckPayloadCopies(GroupId group, const ObjectRecord& record) const;
   // Checks the payload of a put, and otherwise the entry. A destroyed disk counts only if `primary` has just received a
   // reply from it.

@@ -455,6 +455,7 @@ Scenario DrawScenario(uint32_t seed) {
       !scenario.upgrades_nodes && (fork.DrawFlag(0.3) || seed >= kFirstSplitSeed))
     AddSplits(fork, scenario);
   scenario.uses_batches = !scenario.upgrades_nodes && random.Fork("batches").DrawFlag(0.25);
+  scenario.uses_moves = scenario.uses_batches && random.Fork("moves").DrawFlag(0.4);
   if (KeyedRandom fork = random.Fork("index servers"); fork.DrawFlag(0.15)) AddIndexServers(fork, scenario);
   if (KeyedRandom fork = random.Fork("map relays"); scenario.rack_count < scenario.node_count && fork.DrawFlag(0.2)) {
     scenario.monitor.max_direct_update_count = fork.DrawOneOf({0, 3});

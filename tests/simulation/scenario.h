@@ -105,6 +105,7 @@ struct Scenario {
   bool makes_log_only_pairs = false;  // See LogOnlyPairs.
   uint32_t max_group_count = 0;       // Splits end there.
   bool uses_batches = false;          // All keys are then routed, with few different hashes.
+  bool uses_moves = false;            // Only with `uses_batches`.
 };
 
 // Every scenario from this seed on splits groups.

@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "gateway/multipart/upload_keys.h"
+#include "map/record_metadata.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -13,6 +14,7 @@ constexpr size_t kDigitCount = 16;  // Of the term, and of the index.
 // A pointer has the version's record, so listings and conditions need no other key. Only the version owns its parts.
 Metadata MakePointerMetadata(Metadata metadata, std::string encoded_version_id) {
   if (!KASKADE_PLANTED_BUG("s3_pointer_owns_parts")) metadata.erase(kGarbageKeyMetadataName);
+  metadata.erase(kMoveSourceMetadataName);
   metadata[kTagMetadataName].replace(0, kObjectTagPrefix.size(), kPointerTagPrefix);
   metadata[kVersionIdName] = std::move(encoded_version_id);
   return metadata;

@@ -122,7 +122,6 @@ Task<std::optional<Version>> FindCurrentMarker(Storage& storage, const VersionKe
   co_return ParseKeyVersion(newest.front().key);
 }
 
-// These are two writes because of rule O: one that is not acknowledged may apply without its payload.
 Task<std::optional<Version>> MoveToNullVersion(Storage& storage, const VersionKeys& keys, ObjectInfo object) {
   ObjectInfo copy{.key = keys.GetVersionKey(kNullVersionId), .modified_unix_us = object.modified_unix_us};
   if (HasRecord(object)) copy.metadata = EncodeObjectRecord(DecodeRecord<ObjectRecord>(object));
@@ -131,6 +130,16 @@ Task<std::optional<Version>> MoveToNullVersion(Storage& storage, const VersionKe
   Batch batch;
   batch.conditions.push_back(RequireKeyVersion(object.key, object.version));
   batch.options.modified_unix_us = object.modified_unix_us;
+  const SideRecord pointer = keys.MakePointer(copy);
+  Batch move_batch = batch;
+  move_batch.side_records.push_back(pointer);
+  const std::optional<WriteResult> moved = co_await storage.Move(object, copy.key, copy.metadata, move_batch);
+  if (moved) {
+    if (moved->version) KASKADE_COVER("s3_object_moves_to_null_version");
+    co_return moved->version;
+  }
+
+  // A copy takes two writes because of rule O: one that is not acknowledged may apply without its payload.
   const WriteResult copied = co_await storage.Copy(object, copy.key, copy.metadata, batch);
   if (!copied.version) co_return std::nullopt;
 
@@ -140,7 +149,6 @@ Task<std::optional<Version>> MoveToNullVersion(Storage& storage, const VersionKe
   if (garbage_key != object.metadata.end() && !KASKADE_PLANTED_BUG("s3_null_version_loses_parts")) {
     batch.side_records.push_back({garbage_key->second, /*is_delete=*/true});
   }
-  const SideRecord pointer = keys.MakePointer(copy);
   const WriteResult replaced = co_await storage.PutBatch(pointer.key, Bytes(), pointer.metadata, std::move(batch));
   co_return replaced.version;
 }

@@ -30,6 +30,8 @@ ReplyCode CheckRequest(const WriteRequest& request, const NodeContext& context) 
     return ReplyCode::kInvalid;
   }
   if (!is_in_group) return ReplyCode::kInvalid;
+  if (!context.map.HasVersion(ClusterVersion::kServersAfter030) && !FindMoveSource(request).empty())
+    return ReplyCode::kNotServing;
   if (!request.payload) return ReplyCode::kOk;
   const BlobDigest digest{request.payload->size(), ComputeCrc32c(request.payload->view())};
   return digest == request.digest ? ReplyCode::kOk : ReplyCode::kBadChecksum;

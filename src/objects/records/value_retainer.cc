@@ -4,10 +4,20 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
+#include "map/record_metadata.h"
 #include "map/retained_key.h"
 #include "wire/key_access.h"
 
 namespace kaskade {
+namespace {
+
+// A blob needs no repair, since the move has kept it.
+bool IsSourceOfMove(const ObjectRecord& value, const ObjectRecord& record) {
+  return value.key == FindMetadataValue(record.metadata, kMoveSourceMetadataName) && !value.blob && !record.blob &&
+         value.size == record.size && value.crc32c == record.crc32c;
+}
+
+}  // namespace
 
 bool ValueRetainer::Poll(BlobRisk risk) {
   const GroupLog& log = replica_.log;
@@ -19,8 +29,9 @@ bool ValueRetainer::Poll(BlobRisk risk) {
     if (!task_ || task_->index != entry.index()) {
       if (!MayLackPayload(entry, risk)) continue;
       task_.emplace(Task{.index = entry.index(),
-                         .values = ListEarlierValues(entry.record),
+                         .values = ListSourceValues(entry.record),
                          .is_checking_entry = entry.record.blob.has_value()});
+      std::ranges::move(ListEarlierValues(entry.record), std::back_inserter(task_->values));
     }
     if (!PollTask(entry.record)) return false;
   }
@@ -58,6 +69,15 @@ std::deque<ObjectRecord> ValueRetainer::ListEarlierValues(const ObjectRecord& re
   std::vector<ObjectRecord> retained = scan_retained(GetRetainedKeyMark(record.key));
   if (retained.empty()) retained = scan_retained({});  // From before cluster version 3.
   std::ranges::move(retained, std::back_inserter(values));
+  return values;
+}
+
+std::deque<ObjectRecord> ValueRetainer::ListSourceValues(const ObjectRecord& record) const {
+  const ObjectRecord source{.position = record.position,
+                            .key = std::string(FindMetadataValue(record.metadata, kMoveSourceMetadataName))};
+  if (source.key.empty() || KASKADE_PLANTED_BUG("move_is_not_repaired")) return {};
+  std::deque<ObjectRecord> values = ListEarlierValues(source);
+  std::erase_if(values, [&](const ObjectRecord& value) { return !IsSourceOfMove(value, record); });
   return values;
 }
 
@@ -112,6 +132,11 @@ bool ValueRetainer::PollCopy(const ObjectRecord& record) {
                                });
       break;
     case PayloadCopier::State::kDone:
+      if (IsSourceOfMove(value, record)) {
+        const LogEntry repaired{.record = record, .payload = task.copier->GetInlinePayload()};
+        replica_.RepairTail({&repaired, 1});
+        return true;
+      }
       KASKADE_COVER("peering: retain the value before a lost write");
       // With this result, a later peering commits the entry only together with the no-op that follows it.
       LogEntry copy{.record = value, .result = StatusCode::kOutcomeUnknown};

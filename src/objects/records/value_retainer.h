@@ -21,6 +21,7 @@ enum class BlobRisk : uint8_t {
 // Rule O: a write that peering keeps without its payload may never have been acknowledged, and the value before it may
 // have been. So a peering primary stores a copy of that value under a retained key, for `kaskade restore-previous`.
 // The source of a lineage does the same (rule X). It goes on without a copy only on proof that the value is lost too.
+// If the write is a move (rule G), the value of its source repairs it instead.
 class ValueRetainer {
  public:
   // `store_copy` gets each copy as a put that has yet to be given its position.
@@ -49,6 +50,8 @@ class ValueRetainer {
 
   bool MayLackPayload(const LogEntry& entry, BlobRisk risk) const;
   std::deque<ObjectRecord> ListEarlierValues(const ObjectRecord& record) const;
+  // Returns the values of the source of the move `record` that have its inline payload.
+  std::deque<ObjectRecord> ListSourceValues(const ObjectRecord& record) const;
   // Each returns whether the task is finished.
   bool PollTask(const ObjectRecord& record);
   bool PollCopy(const ObjectRecord& record);

@@ -104,7 +104,25 @@ bool WriteEvaluator::IsUnchangedSince(const std::optional<ObjectRecord>& record,
          KASKADE_PLANTED_BUG("unchanged_ignores_purge");
 }
 
-void WriteEvaluator::FillEntry(WriteRequest& request, LogPosition position, LogEntry& entry) {
+std::optional<ObjectRecord> WriteEvaluator::FindMovedBlobRecord(const WriteRequest& request) const {
+  const std::string_view source_key = FindMoveSource(request);
+  if (source_key.empty() || !request.payload || !request.payload->empty() ||
+      EvaluateConditions(request) != StatusCode::kOk) {
+    return std::nullopt;
+  }
+  std::optional<ObjectRecord> source = FindObject(source_key);
+  return source && source->blob && FindBlobSource(*source).empty() ? source : std::nullopt;
+}
+
+bool WriteEvaluator::IsInvalidMove(const WriteRequest& request, std::optional<RequestId> blob) const {
+  const std::string_view source_key = FindMoveSource(request);
+  if (source_key.empty()) return false;
+  const std::optional<ObjectRecord> source = FindObject(source_key);
+  return !source || source->blob != blob || BlobDigest{source->size, source->crc32c} != request.digest;
+}
+
+void WriteEvaluator::FillEntry(WriteRequest& request, std::optional<RequestId> blob, LogPosition position,
+                               LogEntry& entry) {
   const bool needs_replaced_records = NeedsReplacedRecord(request);
   const RecordOptions options = request.batch ? request.batch->options : RecordOptions();
   entry.record = {.position = position,
@@ -115,7 +133,7 @@ void WriteEvaluator::FillEntry(WriteRequest& request, LogPosition position, LogE
     entry.record.size = request.digest.size;
     entry.record.crc32c = request.digest.crc32c;
     entry.record.metadata = std::move(request.metadata);
-    if (!request.payload) entry.record.blob = request.request;
+    entry.record.blob = blob;
     entry.payload = std::move(request.payload);
   }
   if (!needs_replaced_records) {

@@ -27,8 +27,14 @@ class WriteEvaluator {
   // Returns kOk, kNotFound, kConditionFailed or a MakeFailedConditionResult.
   StatusCode EvaluateConditions(const WriteRequest& request) const;
 
-  // Sets the records and the payload of `entry`, which will have `position`. Moves those from `request`.
-  void FillEntry(WriteRequest& request, LogPosition position, LogEntry& entry);
+  // Returns the record whose blob `request` takes over, if that is a move without a payload whose conditions hold. A
+  // store tracks two users of a blob, so a blob moves only once.
+  std::optional<ObjectRecord> FindMovedBlobRecord(const WriteRequest& request) const;
+  // Whether `request`, whose record will have `blob`, is a move that would not have its source's payload in its form.
+  bool IsInvalidMove(const WriteRequest& request, std::optional<RequestId> blob) const;
+
+  // Sets the records and the payload or the `blob` of `entry`, which will have `position`. Moves those from `request`.
+  void FillEntry(WriteRequest& request, std::optional<RequestId> blob, LogPosition position, LogEntry& entry);
 
   // Returns a delete of `key`, without a position.
   ObjectRecord MakeTombstone(std::string key);

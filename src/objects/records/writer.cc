@@ -48,8 +48,15 @@ void Writer::HandleWrite(PeerId client, WriteRequest&& request) {
   if (request.abandon && request.payload && !AreAllMembersFollowing()) request.abandon = false;
   if (const ReplyCode code = CheckAdmission(request); code != ReplyCode::kOk)
     return Refuse(client, request.header, code);
-  if (request.kind == EntryKind::kPut && !request.payload && !request.abandon && !IsBlobReleased(request.request))
-    return StartBlobWrite(client, std::move(request));
+  if (request.kind == EntryKind::kPut && !request.payload && !request.abandon && !IsBlobReleased(request.request)) {
+    const RequestId blob = request.request;
+    const BlobDigest digest = request.digest;
+    return StartBlobWrite(client, std::move(request), blob, digest);
+  }
+  // A member that misses the move may drop the source's record in a rebuild, so a quorum must hold the blob now.
+  if (const std::optional<ObjectRecord> source =
+          request.abandon ? std::nullopt : evaluator_.FindMovedBlobRecord(request))
+    return StartBlobWrite(client, std::move(request), source->blob.value(), {source->size, source->crc32c});
   AppendWrite(client, std::move(request));
 }
 
@@ -116,7 +123,8 @@ bool Writer::HandleDuplicate(PeerId client, const WriteRequest& request) {
       if (DeferAbandonment(client, request, result, position.index)) return true;
       const bool may_be_committed = is_committed || *index < replicator_.first_index();
       std::unique_ptr<Acknowledger::PayloadCheck> check;
-      if (request.kind == EntryKind::kPut && (may_be_committed || !request.payload)) {
+      if (request.kind == EntryKind::kPut &&
+          (may_be_committed || !request.payload || !FindMoveSource(request).empty())) {
         check = std::make_unique<Acknowledger::PayloadCheck>(MakeCopyQuery(request, position));
         check->query.verify = may_be_committed;
       }
@@ -178,16 +186,18 @@ bool Writer::IsBlobReleased(RequestId blob) const {
   return replica_.log.FindUncommitted(key) != nullptr || replica_.context.store.Lookup(replica_.group, key);
 }
 
-void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders) {
+void Writer::AppendWrite(PeerId client, WriteRequest&& request, std::optional<RequestId> blob,
+                         Acknowledger::Confirmations blob_holders) {
   ++replica_.context.counters.writes;
   credit_account_.Charge(ComputeSpaceCost(request));
   const bool lacks_blob = request.kind == EntryKind::kPut && !request.payload && blob_holders.empty();
-  const StatusCode result = request.abandon ? StatusCode::kUnavailable
-                            : lacks_blob    ? StatusCode::kCancelled
-                                            : evaluator_.EvaluateConditions(request);
+  StatusCode result = request.abandon ? StatusCode::kUnavailable
+                      : lacks_blob    ? StatusCode::kCancelled
+                                      : evaluator_.EvaluateConditions(request);
   // Rule Q: a quarantine may hold a put of this key that the restart has lost, and a restore must not undo this delete.
   if (result == StatusCode::kNotFound && replica_.row().lineage != 0 && !IsRetainedKey(request.key))
     replicator_.Append({.record = evaluator_.MakeTombstone(request.key)});
+  if (result == StatusCode::kOk && evaluator_.IsInvalidMove(request, blob)) result = StatusCode::kConditionFailed;
   LogEntry entry{.record = {.kind = EntryKind::kRefusal},
                  .request = request.request,
                  .issued_unix_us = request.issued_unix_us,
@@ -195,9 +205,10 @@ void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Co
   const LogPosition position = replicator_.PrepareAppend(result == StatusCode::kOk && request.payload);
   std::unique_ptr<Acknowledger::PayloadCheck> check;
   if (!blob_holders.empty()) {
-    check = std::make_unique<Acknowledger::PayloadCheck>(MakeCopyQuery(request, position), std::move(blob_holders));
+    check = std::make_unique<Acknowledger::PayloadCheck>(CopyQuery{GetWrittenKey(request, position), position, blob},
+                                                         std::move(blob_holders));
   }
-  if (result == StatusCode::kOk) evaluator_.FillEntry(request, position, entry);
+  if (result == StatusCode::kOk) evaluator_.FillEntry(request, blob, position, entry);
   AppendRequest(std::move(entry));
   if (DeferAbandonment(client, request, result, position.index)) return;
   acknowledger_.AddWrite(client, request.header, position, result, std::move(check));
@@ -231,15 +242,17 @@ void Writer::Refuse(PeerId client, const RequestHeader& header, ReplyCode code) 
   replica_.context.network.Send(client, WriteReply{replica_.MakeReplyHeader(header, code)});
 }
 
-void Writer::StartBlobWrite(PeerId client, WriteRequest&& request) {
-  const auto [found, inserted] = blob_writes_.try_emplace(request.request);
+void Writer::StartBlobWrite(PeerId client, WriteRequest&& request, RequestId blob, BlobDigest digest) {
+  const auto [found, inserted] = blob_writes_.try_emplace(blob);
   BlobWrite& write = found->second;
   // The retry takes the place of the earlier attempt.
   if (!inserted) Refuse(write.client, write.request.header, ReplyCode::kInterrupted);
-  // The members have confirmed the blob for one digest.
-  if (write.request.digest != request.digest) write = {};
+  // The members have confirmed the blob for one digest, and either as used, for a move, or as unused.
+  if (write.digest != digest || write.request.payload.has_value() != request.payload.has_value()) write = {};
   write.client = client;
   write.request = std::move(request);
+  write.blob = blob;
+  write.digest = digest;
   write.deadline = replica_.now() + 30 * replica_.options().request_hold_time;
 }
 
@@ -261,11 +274,19 @@ bool Writer::PollBlobWrite(BlobWrite& write) {
     const bool is_everywhere = std::all_of(voters.begin(), voters.end(), [&](Member voter) {
       return write.holders.contains(voter) || Contains(write.request.blob_holders, voter.node);
     });
-    AppendWrite(write.client, std::move(write.request), std::move(write.holders));
+    if (write.request.payload) KASKADE_COVER("writer: move a blob");
+    write.request.payload.reset();
+    write.request.digest = write.digest;
+    AppendWrite(write.client, std::move(write.request), write.blob, std::move(write.holders));
     if (!is_everywhere) replicator_.RequireApplied(replica_.log.last().index);
     return true;
   }
   const bool is_quorum_impossible = !IsQuorum(voters.size() - CountMembers(voters, write.failed_members));
+  if (is_quorum_impossible && write.request.payload) {
+    // The move fails without its blob, and its client reads the source to learn why.
+    if (!HandleDuplicate(write.client, write.request)) AppendWrite(write.client, std::move(write.request));
+    return true;
+  }
   if (is_quorum_impossible || replica_.now() >= write.deadline) {
     KASKADE_COVER("writer: too few voters hold a blob");
     const bool is_lost = is_quorum_impossible && write.holders.empty();
@@ -296,9 +317,14 @@ void Writer::SendBlobRequests(BlobWrite& write) {
   }
   for (const Member member : members) {
     if (write.holders.contains(member) || write.failed_members.contains(member)) continue;
-    replica_.Send(member, BlobRequest{replica_.MakeHeader(replica_.GetIncarnation(member), /*with_row=*/true),
-                                      write.request.request, write.request.digest, client_holders, write.nonce,
-                                      replica_.log.results().GetUntrackedIndex()});
+    BlobRequest request{replica_.MakeHeader(replica_.GetIncarnation(member), /*with_row=*/true),
+                        write.blob,
+                        write.digest,
+                        client_holders,
+                        write.nonce,
+                        replica_.log.results().GetUntrackedIndex()};
+    if (write.request.payload) request.is_move = true;
+    replica_.Send(member, std::move(request));
   }
   write.next_request_time = replica_.now() + delay;
 }

@@ -32,7 +32,9 @@ class Writer {
   // A write whose blob is not yet known to be on enough voters.
   struct BlobWrite {
     PeerId client;
-    WriteRequest request;
+    WriteRequest request;  // It has a payload, which is empty, only if it is a move.
+    RequestId blob;        // The request's own, or that of the source of a move.
+    BlobDigest digest;
     RowVersion row_version = 0;  // Under which the members were asked.
     uint64_t nonce = 0;
     Acknowledger::Confirmations holders;
@@ -47,14 +49,15 @@ class Writer {
   ReplyCode CheckAdmission(const WriteRequest& request);
   SpaceUse ClassifySpaceUse(const WriteRequest& request) const;
   bool IsBlobReleased(RequestId blob) const;
-  void AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders = {});
+  void AppendWrite(PeerId client, WriteRequest&& request, std::optional<RequestId> blob = std::nullopt,
+                   Acknowledger::Confirmations blob_holders = {});
   bool AreAllMembersFollowing() const;
   // Has the client repeat an abandoned inline put until every member holds its refusal at `index`. Returns whether so.
   bool DeferAbandonment(PeerId client, const WriteRequest& request, StatusCode result, LogIndex index) const;
   void AppendRequest(LogEntry entry);
   void Refuse(PeerId client, const RequestHeader& header, ReplyCode code) const;
 
-  void StartBlobWrite(PeerId client, WriteRequest&& request);
+  void StartBlobWrite(PeerId client, WriteRequest&& request, RequestId blob, BlobDigest digest);
   // Returns whether the write has been appended or refused.
   bool PollBlobWrite(BlobWrite& write);
   void SendBlobRequests(BlobWrite& write);

@@ -30,8 +30,11 @@ void StagedBlobs::HandleRequest(const BlobRequest& request) {
   GroupHost& host = replica_.context.host;
   BlobReply reply{replica_.MakeHeader(request.header.sender_incarnation), request.blob, request.nonce};
   // A second record would expose the blob, and its replacement would delete the blob of the first.
-  if (IsBlobUsed(replica_.context.store, replica_.group, request.blob))
+  // Only a move may use it, which replaces the first.
+  if (IsBlobUsed(replica_.context.store, replica_.group, request.blob)) {
+    reply.held = request.is_move.has_value();
     return host.SendToNode(request.header.sender.node, reply);
+  }
   host.FetchBlob(std::move(source), [&host, primary = request.header.sender.node, reply](bool held) mutable {
     reply.held = held;
     host.SendToNode(primary, reply);

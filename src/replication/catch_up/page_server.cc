@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
+#include "map/record_metadata.h"
 #include "replication/log/divergence.h"
 #include "store/time_floor.h"
 
@@ -30,9 +31,12 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   reply.after_index = std::max(reply.after_index, replica.GetLogOnlyIndex());
   reply.records = replica.context.store.ScanByIndex(replica.group, reply.after_index, max_count);
   // Rule G. A copy that ends inside an index, and starts a lineage, should lack a put rather than a delete. And the
-  // receiver keeps the unclaimed payloads of an index until its last record.
+  // receiver keeps the unclaimed payloads of an index until its last record. But it would free a moved blob if it
+  // replaced the source first.
   const auto get_order = [](const ObjectRecord& record) {
-    return std::tuple(record.position.index, record.kind == EntryKind::kPut, record.size != 0 || record.blob);
+    const bool has_moved_blob = !FindBlobSource(record).empty() && !KASKADE_PLANTED_BUG("page_replaces_source_first");
+    return std::tuple(record.position.index, !has_moved_blob, record.kind == EntryKind::kPut,
+                      record.size != 0 || record.blob);
   };
   if (!std::ranges::is_sorted(reply.records, {}, get_order)) std::ranges::stable_sort(reply.records, {}, get_order);
   size_t count = 0;  // Of the records of whole indexes.

@@ -60,7 +60,8 @@ struct Scenario {
   Duration fault_gap{};
 
   bool has_versioning = false;
-  bool loses_group = false;  // While it is idle, between two workloads.
+  bool supports_moves = true;  // The cluster version is 4.
+  bool loses_group = false;    // While it is idle, between two workloads.
   bool loses_group_under_load = false;
   bool ends_full = false;     // From the end of the requests until everything is deleted.
   bool is_exhausted = false;  // Full disks admit no payload and no growth, even of a reclaiming put.

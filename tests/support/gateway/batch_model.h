@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "kaskade/client.h"
+#include "map/record_metadata.h"
 
 namespace kaskade::gateway {
 
@@ -88,10 +89,22 @@ inline Status CheckConditions(const NativeObjects& objects, const NativeWrite& w
   return write.data || current != nullptr ? Status() : Status(StatusCode::kNotFound, write.key);
 }
 
+// Returns the payload that the put `write` stores, or nothing if it is a move that the primary refuses. Payloads of an
+// odd size stand for blobs.
+inline std::optional<Bytes> ResolvePayload(const NativeObjects& objects, const NativeWrite& write) {
+  const std::string source_key = GetMetadataValue(write.options.metadata, kMoveSourceMetadataName);
+  if (source_key.empty()) return write.data.value_or(Bytes());
+  const Bytes& payload = objects.at(source_key).data;
+  const bool is_valid = payload.size() % 2 == 1 ? write.data.value().empty() : write.data == payload;
+  return is_valid ? std::optional(payload) : std::nullopt;
+}
+
 // Applies all records of `write` with `version`, or none.
 inline Result<Version> ApplyNativeWrite(NativeObjects& objects, const NativeWrite& write, Version version,
                                         uint64_t unix_us) {
   if (Status status = CheckConditions(objects, write); !status.ok()) return status;
+  const std::optional<Bytes> payload = ResolvePayload(objects, write);
+  if (!payload) return Status(StatusCode::kConditionFailed, write.key);
   const Batch& batch = write.options.batch;
   KASKADE_CHECK(batch.side_records.size() <= kMaxSideRecordCount);
   std::vector<SideRecord> records = batch.side_records;
@@ -109,7 +122,7 @@ inline Result<Version> ApplyNativeWrite(NativeObjects& objects, const NativeWrit
       garbage_keys.insert(GetMetadataValue(replaced.mapped().info.metadata, kGarbageKeyMetadataName));
     }
     if (record.is_delete) continue;
-    const Bytes data = &record == &records.back() ? write.data.value_or(Bytes()) : Bytes();
+    const Bytes data = &record == &records.back() ? *payload : Bytes();
     const uint64_t modified_unix_us = record.options.modified_unix_us != 0 ? record.options.modified_unix_us : unix_us;
     objects[key] = {{key, version, data.size(), ComputeCrc32c(data.view()), modified_unix_us, record.metadata}, data};
   }

@@ -130,7 +130,7 @@ class FakeClient final : public Client, public Executor, public FeedSource {
 
   void Locate(std::string key, Callback<Result<KeyLocation>> done) override {
     AddStep([=, this] {
-      done(KeyLocation{0, lineages_[GetKeyHash(key)], *last_hashes.lower_bound(GetKeyHash(key)), true});
+      done(KeyLocation{0, lineages_[GetKeyHash(key)], *last_hashes.lower_bound(GetKeyHash(key)), true, true});
     });
   }
 

@@ -17,6 +17,7 @@
 #include "memory_store/memory_store.h"
 #include "node/data/data_service.h"
 #include "support/replication/volatile_proof_memory.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 
@@ -232,8 +233,8 @@ class ScriptedCluster {
     return std::nullopt;
   }
 
-  WriteReply Write(NodeId node, WriteRequest request) {
-    SendRequest(node, std::move(request));
+  WriteReply Write(NodeId node, WriteRequest request, PeerId sender = kClient) {
+    SendRequest(node, std::move(request), sender);
     return AwaitReply<WriteReply>().value_or(WriteReply{{.code = ReplyCode::kInterrupted}});
   }
 
@@ -343,13 +344,14 @@ class ScriptedCluster {
   }
 
   void Deliver(Envelope envelope) {
-    if (envelope.receiver == kClient) return replies_.push_back(std::move(envelope.message));
+    if (envelope.receiver == kClient || envelope.receiver == kAnyGateway)
+      return replies_.push_back(std::move(envelope.message));
     if (const auto* batch = std::get_if<TermRequestBatch>(&envelope.message)) {
       return term_requests_.push_back(batch->requests.at(0));
     }
     if (envelope.receiver == kMonitor) return ChangeRow(std::get<RowChangeBatch>(envelope.message).requests.at(0));
     const auto host = hosts_.find(static_cast<NodeId>(envelope.receiver.id));
-    const bool is_dropped = envelope.sender != kClient &&
+    const bool is_dropped = envelope.sender != kClient && envelope.sender != kAnyGateway &&
                             (isolated_.contains(envelope.sender.id) || isolated_.contains(envelope.receiver.id) ||
                              (filter_ && filter_(envelope.sender.id, envelope.receiver.id, envelope.message)));
     if (host != hosts_.end() && !is_dropped) {
