@@ -6,7 +6,7 @@
 
 **Cause.** Only the name's size was checked. The same held for `--host`.
 
-**Fix.** The node removes white space, no-break and zero-width spaces and byte order marks from both ends of either name. It refuses a name that is then empty, or has a control character or invalid UTF-8.
+**Fix.** The node removes white space, no-break and zero-width spaces and byte order marks from both ends of either name. It refuses a name that is then empty, or has a control character. A first version also refused invalid UTF-8. That broke the test of a Latin-1 host name in the metrics, and would have stopped such nodes at an upgrade for no gain.
 
 **Rejected.** Refusing such names, in the node or in the monitor. The user's meaning is clear, and a node that has run with one would not restart during the upgrade.
 

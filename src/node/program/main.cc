@@ -5,6 +5,7 @@
 #include <sys/utsname.h>
 
 #include <algorithm>
+#include <cctype>
 #include <map>
 #include <memory>
 
@@ -28,8 +29,8 @@ namespace {
 std::string NormalizeDomainName(const std::string& argument) {
   const std::string_view name = TrimInvisible(argument);
   if (name.empty() || name.size() > kMaxNodeNameSize) throw CLI::ValidationError("the name must have 1 to 255 bytes");
-  if (const std::string escaped = EscapeText(name); escaped.size() != name.size() + std::ranges::count(name, '\\'))
-    throw CLI::ValidationError(fmt::format("the name '{}' has a control character or invalid UTF-8", escaped));
+  if (std::ranges::any_of(name, [](unsigned char character) { return std::iscntrl(character) != 0; }))
+    throw CLI::ValidationError(fmt::format("the name '{}' has a control character", EscapeText(name)));
   return std::string(name);
 }
 
