@@ -32,11 +32,12 @@ constexpr size_t kMaxDefaultCacheSize = size_t{1} << 30;
 // keys revokes them all.
 Status ReloadCredentials(const std::string& path, const std::vector<S3Service*>& services,
                          const std::vector<EventLoop*>& loops) {
-  const Result<S3Credentials> credentials = LoadS3Credentials(path);
-  if (!credentials.ok()) return credentials.status();
+  Result<S3Credentials> loaded = LoadS3Credentials(path);
+  if (!loaded.ok()) return loaded.status();
+  const auto credentials = std::make_shared<const S3Credentials>(*std::move(loaded));
   for (size_t index = 0; index < services.size(); ++index) {
     const auto task =
-        std::make_shared<std::packaged_task<void()>>([&] { services[index]->SetCredentials(*credentials); });
+        std::make_shared<std::packaged_task<void()>>([&] { services[index]->SetCredentials(credentials); });
     const std::future<void> done = task->get_future();
     loops[index]->Post([task] { (*task)(); });
     done.wait();
@@ -58,8 +59,9 @@ ConnectionPoolOptions MakePoolOptions(const GatewayOptions& options, size_t thre
 }  // namespace
 
 Status RunGateway(const GatewayOptions& options) {
-  const Result<S3Credentials> credentials = LoadS3Credentials(options.credentials_file);
-  if (!credentials.ok()) return credentials.status();
+  Result<S3Credentials> loaded = LoadS3Credentials(options.credentials_file);
+  if (!loaded.ok()) return loaded.status();
+  const auto credentials = std::make_shared<const S3Credentials>(*std::move(loaded));
   if (credentials->empty()) {
     return MakeError(StatusCode::kInvalidArgument, "{}: no S3 key; `kaskade gateway-key` adds one",
                      options.credentials_file);
@@ -120,7 +122,8 @@ Status RunGateway(const GatewayOptions& options) {
   std::vector<S3Service*> services;
   const auto server =
       HttpServer::Start(options.server, budget, loop, client_loops, [&](size_t index, Executor& executor) {
-        auto service = std::make_unique<S3Service>(*clients[index], executor, *credentials, shared);
+        auto service = std::make_unique<S3Service>(*clients[index], executor, S3Credentials(), shared);
+        service->SetCredentials(credentials);
         services.push_back(service.get());
         return service;
       });

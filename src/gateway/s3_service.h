@@ -31,7 +31,9 @@ class S3Service final : public HttpHandler {
   S3Service(Client& client, Executor& executor, S3Credentials credentials, SharedState& shared,
             uint64_t min_part_size = kMinPartSize);
 
-  void SetCredentials(S3Credentials credentials) { authenticator_.SetCredentials(std::move(credentials)); }
+  void SetCredentials(const std::shared_ptr<const S3Credentials>& credentials) {
+    authenticator_.SetCredentials(credentials);
+  }
 
   Task<HttpResponse> HandleRequest(const HttpRequest& http, ByteSource& http_body) override;
   HttpResponse RefuseRequest(const HttpRequest& http, const S3Error& error) override;

@@ -1,6 +1,7 @@
 #include "gateway/auth/credentials.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/classification.hpp>
@@ -18,6 +19,8 @@
 #include "gateway/text.h"
 
 namespace kaskade::gateway {
+
+constexpr size_t kMaxKeyFileSize = size_t{16} << 20;
 
 bool S3Credential::CoversPrefix(std::string_view bucket, std::string_view prefix) const {
   return IsUnlimited() || std::ranges::any_of(scopes, [&](const KeyScope& scope) {
@@ -87,8 +90,8 @@ Result<S3Credentials> ParseS3Credentials(std::string_view text) {
 }
 
 Result<S3Credentials> LoadS3Credentials(const std::filesystem::path& path) {
-  const Result<std::string> text = ReadFile(path, size_t{1} << 20);
-  if (!text.ok()) return text.status().AddContext("no S3 keys (`kaskade gateway-key` creates them)");
+  const Result<std::string> text = ReadFile(path, kMaxKeyFileSize);
+  if (!text.ok()) return text.status().AddContext("cannot load the S3 keys (`kaskade gateway-key` creates them)");
   Result<S3Credentials> credentials = ParseS3Credentials(*text);
   if (!credentials.ok()) return credentials.status().AddContext(path.string());
   return credentials;
@@ -99,6 +102,9 @@ Result<std::pair<std::string, std::string>> AddS3Credential(const std::filesyste
   const std::pair key(GenerateRandomHex(10), GenerateRandomHex(20));
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!file.is_open()) return MakeErrnoError("cannot open {}", path.string());
+  if (::flock(file.get(), LOCK_EX) != 0) return MakeErrnoError("cannot lock {}", path.string());
+  // No gateway would load a key from a file that it refuses.
+  KASKADE_RETURN_IF_ERROR(LoadS3Credentials(path).status());
   char last_byte = '\n';
   const off_t size = ::lseek(file.get(), 0, SEEK_END);
   if (size > 0 && ::pread(file.get(), &last_byte, 1, size - 1) != 1)
@@ -109,6 +115,10 @@ Result<std::pair<std::string, std::string>> AddS3Credential(const std::filesyste
     line += fmt::format(" {}{}{}", bucket, prefix.empty() ? "" : "/", EncodeUri(prefix, UriComponent::kPath));
   }
   line += '\n';
+  if (size + line.size() > kMaxKeyFileSize) {
+    return MakeError(StatusCode::kInvalidArgument, "another key would make {} larger than {} bytes; delete unused ones",
+                     path.string(), kMaxKeyFileSize);
+  }
   if (::write(file.get(), line.data(), line.size()) != std::ssize(line) || ::fsync(file.get()) != 0) {
     return MakeErrnoError("cannot write {}", path.string());
   }

@@ -191,8 +191,9 @@ std::shared_ptr<const S3Credential> Authenticator::GetCredential(std::string_vie
   return {credentials_, &found->second};
 }
 
-void Authenticator::SetCredentials(S3Credentials credentials) {
-  credentials_ = std::make_shared<const S3Credentials>(std::move(credentials));
+void Authenticator::SetCredentials(const std::shared_ptr<const S3Credentials>& credentials) {
+  // All threads share the keys. Each request takes a reference, so this thread gets a count of its own.
+  credentials_ = {std::make_shared<std::shared_ptr<const S3Credentials>>(credentials), credentials.get()};
   signing_keys_.clear();  // An access key may have a new secret.
 }
 

@@ -54,10 +54,12 @@ bool HasSignature(const S3Request& request);
 // Verifies the signatures of requests. It accepts any region in a credential's scope. Not thread-safe.
 class Authenticator {
  public:
-  explicit Authenticator(S3Credentials credentials) { SetCredentials(std::move(credentials)); }
+  explicit Authenticator(S3Credentials credentials) {
+    SetCredentials(std::make_shared<const S3Credentials>(std::move(credentials)));
+  }
 
   // Requests that are already authenticated keep their credential.
-  void SetCredentials(S3Credentials credentials);
+  void SetCredentials(const std::shared_ptr<const S3Credentials>& credentials);
 
   // Throws S3Error unless `request` has a valid signature, in its Authorization header or its query, at `now_unix_s`.
   Authentication Authenticate(const S3Request& request, int64_t now_unix_s);
