@@ -1,6 +1,7 @@
 #include "gateway/browser/form_reader.h"
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/beast/http/rfc7230.hpp>
 
 #include "gateway/s3_error.h"
@@ -22,12 +23,33 @@ std::string FindHeaderParameter(std::string_view header, std::string_view type, 
   return {};
 }
 
+// Removes a parameter's value from `text`. Browsers do not escape a backslash, and other clients escape a quote with
+// one. So a quoted value ends at the first quote that the parameter's end follows.
+std::string TakeFormValue(std::string_view& text) {
+  text = TrimSpaces(text);
+  if (!text.starts_with('"')) return std::string(TrimSpaces(TakeToken(text, ';')));
+  for (size_t end = text.find('"', 1); end != std::string_view::npos; end = text.find('"', end + 1)) {
+    std::string_view rest = TrimSpaces(text.substr(end + 1));
+    if (!rest.empty() && !rest.starts_with(';')) continue;
+    std::string value = boost::replace_all_copy(std::string(text.substr(1, end - 1)), "\\\"", "\"");
+    TakeToken(rest, ';');
+    text = rest;
+    return value;
+  }
+  throw S3Error(kMalformedPostRequest, "A Content-Disposition of the form has no closing quote.");
+}
+
 std::string FindDispositionParameter(std::string_view part_header, std::string_view name) {
   while (!part_header.empty()) {
     std::string_view line = TakeToken(part_header, '\n');
     if (line.ends_with('\r')) line.remove_suffix(1);
-    if (boost::iequals(TakeToken(line, ':'), "content-disposition"))
-      return FindHeaderParameter(line, "form-data", name);
+    if (!boost::iequals(TakeToken(line, ':'), "content-disposition")) continue;
+    if (!boost::iequals(TrimSpaces(TakeToken(line, ';')), "form-data")) return {};
+    while (!line.empty()) {
+      const std::string_view parameter = TrimSpaces(TakeToken(line, '='));
+      std::string value = TakeFormValue(line);
+      if (boost::iequals(parameter, name)) return value;
+    }
   }
   return {};
 }

@@ -18,6 +18,31 @@ std::optional<std::string> FindHeaderName(const std::string& name) {
   return is_header ? std::optional(name) : std::nullopt;
 }
 
+// Returns `file_name` as text in the syntax of the field `name`.
+std::string EscapeFileName(std::string_view name, std::string_view file_name) {
+  if (name == "success_action_redirect" || name == "redirect") return EncodeUri(file_name, UriComponent::kQuery);
+  const std::string text(file_name);
+  return name == "content-disposition" ? boost::replace_all_copy(text, "\"", "%22") : text;
+}
+
+void ExpandFileName(std::vector<Field>& fields, std::string_view file_name) {
+  constexpr std::string_view kVariable = "${filename}";
+  size_t inserted_size = 0;
+  for (auto& [name, value] : fields) {
+    for (size_t index = value.find(kVariable); index != std::string::npos; index = value.find(kVariable, index)) {
+      const std::string text = EscapeFileName(name, file_name);
+      value.replace(index, kVariable.size(), text);
+      index += text.size();
+      inserted_size += text.size();
+      if (name == "key" && index > kMaxS3KeySize) ValidateKey(value);
+      if (inserted_size > FormReader::kMaxFieldsSize) {
+        throw S3Error(kMaxPostPreDataLengthExceeded, "The file's name adds over {} bytes to the form's fields.",
+                      FormReader::kMaxFieldsSize);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Task<Authentication> FormUpload::Authenticate(Authenticator& authenticator, int64_t now_unix_s) {
@@ -29,20 +54,17 @@ Task<Authentication> FormUpload::Authenticate(Authenticator& authenticator, int6
   co_return authentication;
 }
 
-// The policy applies to the bucket in the URL, and to the key with the file's name in it.
+// The policy applies to the bucket in the URL, and to the fields with the file's name in them.
 void FormUpload::CompleteFields() {
   const std::optional<std::string_view> bucket = FindField(fields_, "bucket");
   if (bucket && bucket != post_.bucket) {
     throw S3Error(kAccessDenied, "The form is for the bucket '{}', but its URL names '{}'.", *bucket, post_.bucket);
   }
   if (!bucket) fields_.push_back({"bucket", post_.bucket});
-  const auto key = std::ranges::find(fields_, "key", &Field::name);
-  if (key == fields_.end()) throw S3Error(kInvalidArgument, "The form needs the field 'key' before its file.");
+  if (!FindField(fields_, "key")) throw S3Error(kInvalidArgument, "The form needs the field 'key' before its file.");
   const std::string& path = reader_.GetFileName();
-  // A name that is cut here still exceeds the limit. With the first check, that bounds the expansion.
-  ValidateKey(key->value);
-  boost::replace_all(key->value, "${filename}", path.substr(path.find_last_of("/\\") + 1, kMaxS3KeySize + 1));
-  ValidateKey(key->value);
+  ExpandFileName(fields_, std::string_view(path).substr(path.find_last_of("/\\") + 1));
+  ValidateKey(FindField(fields_, "key").value_or(""));
 }
 
 void FormUpload::BuildRequest() {
