@@ -27,7 +27,7 @@ def run_nginx(cluster, gateways, directory):
     for old, endpoint in [("server 10.0.2.1:9000", gateways[0]), ("server 10.0.2.2:9000", gateways[1]),
                           ("listen 8080", cache), ("listen 9000", api)]:
         assert old in text
-        text = text.replace(old + ";", f"{old.split()[0]} {urlsplit(endpoint.url).netloc};")
+        text = text.replace(old, f"{old.split()[0]} {urlsplit(endpoint.url).netloc}")
     paths = "".join(f"{name}_temp_path {name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     user = "user root;" if os.geteuid() == 0 else ""
     (directory / "nginx.conf").write_text(f"{user} daemon off; pid nginx.pid; events {{}} http {{ access_log off; "
@@ -76,3 +76,46 @@ def test_nginx_caches_public_objects_and_survives_a_gateway(s3_cluster, bucket, 
         for index in range(4):
             s3.put_object(Bucket=bucket, Key=f"public/{index}.{extension}", Body=data[:100])
             assert send_unsigned(cache, "GET", f"/{bucket}/public/{index}.{extension}", {})[2] == data[:100]
+
+
+@pytest.fixture
+def proxies(s3_cluster, endpoint, s3, bucket, tmp_path):
+    """Yields the cache and the S3 API, in front of one gateway twice. `bucket` is public."""
+    s3.put_bucket_policy(Bucket=bucket, Policy=format_public_policy(bucket, "*"))
+    with run_nginx(s3_cluster, [endpoint, endpoint], tmp_path) as endpoints:
+        yield endpoints
+
+
+def test_cache_serves_replaced_headers_only_until_they_expire(proxies, s3, bucket):
+    origin, page = "https://www.example.com", {"Bucket": bucket, "Key": "page", "CacheControl": "max-age=1"}
+    s3.put_bucket_cors(Bucket=bucket,
+                       CORSConfiguration={"CORSRules": [{"AllowedOrigins": [origin], "AllowedMethods": ["GET"]}]})
+    s3.put_object(**page, Body=b"text", ContentType="text/html")
+
+    def get_headers():
+        headers = send_unsigned(proxies[0], "GET", f"/{bucket}/page", {"Origin": origin})[1]
+        return headers["Content-Type"], headers.get("Access-Control-Allow-Origin")
+
+    assert get_headers() == ("text/html", origin)
+    s3.delete_bucket_cors(Bucket=bucket)
+    s3.put_object(**page, Body=b"text", ContentType="text/plain")
+    wait_until(lambda: get_headers() == ("text/plain", None), "the cache has the new headers")
+
+
+@pytest.mark.parametrize("offset", [0, 17 * MIB])
+def test_cache_serves_one_whole_version_of_a_replaced_clip(proxies, s3, bucket, offset):
+    versions, target = [os.urandom(20 * MIB) for _ in range(2)], f"/{bucket}/clip.mp4"
+    s3.put_object(Bucket=bucket, Key="clip.mp4", Body=versions[0])
+    status, _, body = send_unsigned(proxies[0], "GET", target, {"Range": f"bytes={offset}-{offset + 999}"})
+    assert (status, body) == (206, versions[0][offset:offset + 1000])
+    s3.put_object(Bucket=bucket, Key="clip.mp4", Body=versions[1])
+    for _ in range(3):
+        assert send_unsigned(proxies[0], "GET", target, {})[2] in versions
+
+
+def test_large_response_header_passes(proxies, s3, bucket):
+    disposition = "attachment; filename=" + "n" * 3000
+    s3.put_object(Bucket=bucket, Key="clip", Body=b"data", Metadata={"m": "v" * 2000}, ContentDisposition=disposition)
+    for proxy in proxies:
+        status, headers, _ = send_unsigned(proxy, "GET", f"/{bucket}/clip", {})
+        assert (status, headers["Content-Disposition"]) == (200, disposition)
