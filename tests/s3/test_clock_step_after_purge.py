@@ -8,7 +8,7 @@ import pytest
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.full_stores import PAYLOAD
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from promises.faults import apply_faults
 from promises.preload import compile_library
 from s3.endpoint import MIB, Endpoint, get_outcome
@@ -18,8 +18,10 @@ TARGET = {"Bucket": "clips", "Key": "playlist"}
 
 
 @pytest.fixture
-def preload_clock(tmp_path, monkeypatch):
-    library_path = compile_library(CLOCK_SOURCE, tmp_path / "clock.so")
+def preload_clock(request, tmp_path, monkeypatch):
+    """Its parameter is the size of the step in seconds."""
+    source = CLOCK_SOURCE.replace("-= 600;", f"-= {getattr(request, 'param', 600)};")
+    library_path = compile_library(source, tmp_path / "clock.so")
 
     @contextlib.contextmanager
     def set_environment():
@@ -118,3 +120,23 @@ def test_members_that_never_saw_a_tombstone_keep_its_time(start_cluster, tmp_pat
         cluster.wait_until_clean()
     (tmp_path / "step").touch()
     check_next_time(s3, first_time)
+
+
+@mark_known_issue("a time floor that leads the clock by over 15 minutes is ignored")
+@pytest.mark.parametrize("preload_clock", [3600], indirect=True)
+def test_time_of_a_purged_tombstone_outlives_a_step_of_an_hour(start_cluster, tmp_path, preload_clock):
+    """It is native, since a gateway with that clock would refuse the signature."""
+    with preload_clock():
+        cluster = start_cluster(nodes=3, groups=1)
+
+    def put_key():
+        cluster.run("put", "key", "-", "-m", ".time=")
+        return cluster.run_json("head", "key")["modified_unix_us"]
+
+    first_time = put_key()
+    cluster.run("rm", "key")
+    cluster.wait_until_clean()
+    purge_tombstones(cluster)
+    (tmp_path / "step").touch()
+    second_time = put_key()
+    assert_promise(second_time > first_time, f"the time went from {first_time} to {second_time}")
