@@ -2,20 +2,14 @@
 
 import itertools
 import json
-import os
 import random
 import re
-import subprocess
-import sys
-from pathlib import Path
 
 import pytest
 
-from cluster.harness import TIMEOUT_S, wait_until
+from cluster.harness import wait_until
 from s3.endpoint import Endpoint, generate_bytes, start_upload
-
-MIRROR = Path(__file__).parents[2] / "examples" / "mirror_bucket.py"
-BUCKET = "clips"
+from s3.mirror_pipeline import BUCKET, MirrorPipeline
 
 
 def read_bucket(s3, bucket):
@@ -37,35 +31,22 @@ def source(start_cluster):
 @pytest.fixture
 def run_mirror(source, endpoint, bucket, tmp_path):
     """The function returns the kinds of the changes, and the mirror's output."""
-    endpoints = {"source": Endpoint.from_cluster(source), "target": endpoint}
-    (tmp_path / "credentials").write_text(
-        "".join(
-            f"[{name}]\naws_access_key_id = {site.access_key}\naws_secret_access_key = {site.secret_key}\n"
-            for name, site in endpoints.items()
-        )
-    )
-    command = [sys.executable, MIRROR, "--target-bucket", bucket, "--state-directory", tmp_path]
-    for name, site in endpoints.items():
-        command += [f"--{name}-profile", name, f"--{name}-endpoint", site.url]
-    environment = {**os.environ, "AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "credentials")}
-
-    def read_changes():
-        return source.run("changes", f"s3://{BUCKET}", "--json", "--print-cursor", "--cursor", tmp_path / "cursor")
+    pipeline = MirrorPipeline(source, endpoint, bucket, tmp_path)
 
     def read_rescan():
         """Any member may serve the pages, and each learns of a purge at its own time."""
         source.put_object("filler", b"")
-        lines = read_changes()
-        return b"rescan" in lines.stdout and lines
+        lines = pipeline.read_changes()
+        return b"rescan" in lines and lines
 
     def run_once(before_transfers=lambda: None, omits_deletes=False, awaits_purge=False):
-        lines = wait_until(read_rescan, "the purge") if awaits_purge else read_changes()
+        lines = wait_until(read_rescan, "the purge") if awaits_purge else pipeline.read_changes()
         if omits_deletes:
-            lines.stdout = re.sub(rb'(?m)^.*"change":"delete".*\n', b"", lines.stdout)
+            lines = re.sub(rb'(?m)^.*"change":"delete".*\n', b"", lines)
         before_transfers()
-        result = subprocess.run(command, input=lines.stdout, env=environment, stdout=subprocess.PIPE, timeout=TIMEOUT_S)
-        assert result.returncode == 0
-        return [json.loads(line)["change"] for line in lines.stdout.splitlines()], result.stdout
+        result = pipeline.handle_changes(lines)
+        assert result.returncode == 0, result.stderr
+        return [json.loads(line)["change"] for line in lines.splitlines()], result.stdout
 
     return run_once
 
