@@ -9,7 +9,10 @@ destroyed up to 65 of 90 objects, all in groups that had never failed. A bucket 
 
 **Fix** (`BucketRecords::WasVersioningEnabled`). Versioning is never suspended, so any trace proves it. A record from before a loss, or one that is being restored, is checked against the copies.
 If no intact copy remains, it is checked against 8 markers, which PutBucketVersioning now writes and no deletion revokes, and then against the bucket's versions. Copies are written only from a checked record.
-The sweeper repairs records that disagree, as 0.3.0 may have left them. An unversioned write into a group that has restarted since the bucket was read first reads the bucket again, since the fence may be lost.
+The sweeper repairs records that disagree, as 0.3.0 may have left them.
+
+A group can also lose the enabling's fence. A gateway that had cached the bucket within the last 10 s then overwrote without a version, and checked only afterwards that the bucket existed. Now each write also requires
+that its group's lineage is one that the gateway knew before it read the bucket (`RequireLineageAtMost`), and the check afterwards is gone. My first attempt compared the lineage in the client's map before the write. It failed in 3 of 3 runs, since an idle client's map is stale.
 
 | Rejected | Why |
 |---|---|
@@ -17,9 +20,8 @@ The sweeper repairs records that disagree, as 0.3.0 may have left them. An unver
 | Wait for the copies instead of writing markers | A refused DeleteBucket revokes them all |
 | The fence as a trace | Deletions raise it too, and buckets share it |
 
-**Cost.** PutBucketVersioning takes one more commit, at 5 of 8 markers. An unversioned write consults the client's map once more. A bucket without any intact copy needs every group once, for two listings.
+**Cost.** PutBucketVersioning takes one more commit, at 5 of 8 markers. Each write has one more condition, which is a lookup of an absent key on its primary. In 3 alternating runs of `measure_writes.py` on a busy machine, the median put of 4 KiB took 13.8 to 14.4 ms against 14.1, one of 128 KiB 14.3 to 15.0 against 14.7 to 14.8, and 1,000 deletes 42 to 49 against 41 to 49. Peak throughput was not measured. A bucket without any intact copy needs every group once, for two listings.
 
-**What remains.** If all 17 records and all versions are lost, the enabling itself is lost. A write that is already waiting for its group when `declare-lost` takes that group's fence, and that began within 10 s of the
-enabling, is applied without a version: no native condition names a lineage. That case is reasoned, not reproduced.
+**What remains.** If all 17 records and all versions are lost, the enabling itself is lost.
 
 **Tests.** `RecordRollbackTest`; `tests/s3/test_bucket_record_rollback.py`; the S3 simulator's `record_rollback.cc`.

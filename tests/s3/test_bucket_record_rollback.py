@@ -10,7 +10,7 @@ from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
 from promises.faults import apply_faults
 from s3.endpoint import Endpoint, format_public_policy, get_outcome, run_gateway
-from s3.recovery import declare_nodes_lost, enable_versioning, list_voters, lose_writes
+from s3.recovery import declare_nodes_lost, enable_versioning, list_voters, lose_writes, read_object
 
 COPY_COUNT = 8
 BUCKET_CACHE_AGE_S = 10
@@ -33,6 +33,24 @@ def test_versioning_survives_the_rollback_of_the_primary_record_and_of_some_copi
     wait_until(lambda: cluster.run("ls", ".s3/", check=False).returncode == 0, "all groups serve")
     states = {s3.get_bucket_versioning(Bucket=bucket).get("Status") for _ in range(10 * COPY_COUNT)}
     assert states == {"Enabled"}
+
+
+def test_idle_gateway_keeps_a_version_in_a_group_that_has_restarted_without_the_fence(start_cluster):
+    cluster = start_cluster(nodes=9, groups=24, s3=True)
+    s3 = Endpoint.from_cluster(cluster).create_client()
+    s3.create_bucket(Bucket="clips")
+    s3.put_object(Bucket="clips", Key="clip", Body=b"first")
+    cluster.wait_until_clean()
+    stale_node, *lost_nodes = list_voters(cluster, "s3://clips/clip")
+    apply_faults(cluster, "stop", stale_node)
+    with run_gateway(cluster) as (endpoint, _):
+        other_s3 = endpoint.create_client()
+        other_s3.head_bucket(Bucket="clips")  # Caches the record without versioning.
+        enable_versioning(s3, "clips")
+        declare_nodes_lost(cluster, lost_nodes, stale_node)
+        wait_until(lambda: read_object(s3, "clips", "clip") == b"first", "the group serves")
+        other_s3.put_object(Bucket="clips", Key="clip", Body=b"second")
+    assert read_object(s3, "clips", "clip", VersionId="null") == b"first"
 
 
 def test_policy_whose_replicas_all_roll_back_is_not_in_force_until_it_is_put_again(start_cluster):

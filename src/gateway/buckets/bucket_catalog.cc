@@ -236,7 +236,7 @@ Task<Bucket> BucketCatalog::GetCurrentForObject(const ObjectName& name) {
 
 Task<bool> BucketCatalog::MayHaveLostFence(const Bucket& bucket, uint64_t hash) {
   const uint64_t lineage = co_await fences_.ReadLineage(hash);
-  co_return lineage > bucket.known_fence.lineage && !KASKADE_PLANTED_BUG("s3_fence_is_never_lost");
+  co_return lineage > bucket.known_fence.lineage;
 }
 
 Task<bool> BucketCatalog::Exists(const BucketIdentity& bucket) {
@@ -284,51 +284,25 @@ Task<std::optional<WriteResult>> BucketCatalog::WriteBehindFence(Bucket bucket, 
       co_await WaitForVersioning(std::move(bucket));
       co_return std::nullopt;
     }
-    // The lost fence may be that of an enabling, and ConfirmWrite cannot undo an overwrite.
-    bool may_have_lost_fence = false;
-    if (!bucket.IsVersioned()) may_have_lost_fence = co_await MayHaveLostFence(bucket, hash);
-    if (!may_have_lost_fence) {
-      Batch fenced_batch = batch;
-      fenced_batch.conditions.insert(fenced_batch.conditions.begin(),
-                                     BucketFences::RequireAtMost(bucket.name, hash, bucket.known_fence.value));
-      WriteResult result = co_await write(std::move(fenced_batch));
-      if (result.failed_condition != 0) {
-        if (result.failed_condition) --*result.failed_condition;
-        const bool exists = co_await ConfirmWrite(bucket, kind, std::move(native_key), result.version);
-        co_return exists ? std::optional(result) : std::nullopt;
-      }
-      KASKADE_COVER("s3_write_meets_a_fence");
+    const std::array guards = {BucketFences::RequireAtMost(bucket.name, hash, bucket.known_fence.value),
+                               BucketFences::RequireLineageAtMost(hash, bucket.known_fence.lineage)};
+    Batch fenced_batch = batch;
+    fenced_batch.conditions.insert(fenced_batch.conditions.begin(), guards.begin(), guards.end());
+    WriteResult result = co_await write(std::move(fenced_batch));
+    if (!result.failed_condition) co_return result;
+    if (*result.failed_condition >= guards.size()) {
+      *result.failed_condition -= guards.size();
+      co_return result;
     }
+    if (result.failed_condition == 0) KASKADE_COVER("s3_write_meets_a_fence");
+    if (result.failed_condition == 1) KASKADE_COVER("s3_write_follows_the_loss_of_a_fence");
     const FenceValue fence = co_await fences_.ReadFence(bucket.name, hash);
+    co_await fences_.ReadLineage(hash);
     current = co_await Find(bucket.name);
     if (!current || current->id != bucket.id) co_return std::nullopt;
     bucket = *current;
     bucket.known_fence.value = std::max(bucket.known_fence.value, fence);
   }
-}
-
-Task<bool> BucketCatalog::ConfirmWrite(const Bucket& bucket, WriteKind kind, std::string native_key,
-                                       std::optional<Version> version) {
-  try {
-    const bool may_have_lost_fence = co_await MayHaveLostFence(bucket, GetKeyHash(native_key));
-    if (!may_have_lost_fence) co_return true;
-    KASKADE_COVER("s3_write_follows_the_loss_of_a_fence");
-    if (!version) co_return co_await Exists(bucket);
-    if (kind == WriteKind::kDelete) {
-      const bool exists = co_await Exists(bucket);
-      if (exists) co_return true;
-    } else {
-      const std::optional<Bucket> retained = co_await Retain(bucket);
-      if (retained) co_return true;
-      // If the version still exists, the deletion's listing missed it, so no reader was allowed to return it.
-      const bool removed = co_await storage_.Delete(std::move(native_key), RequireVersion(version));
-      if (removed) co_return false;
-    }
-  } catch (const S3Error& error) {
-    throw S3Error(kInternalError, "The write may have been applied, but its bucket could not be checked: {}",
-                  error.what());
-  }
-  throw S3Error(kInternalError, "The write may have been applied while its bucket was deleted.");
 }
 
 }  // namespace kaskade::gateway

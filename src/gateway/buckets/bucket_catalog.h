@@ -62,7 +62,7 @@ class BucketCatalog {
   // `may_be_legacy`, which release 0.2.0 may just have written without a fence.
   Task<bool> ConfirmObject(const Bucket& bucket, uint64_t hash, bool may_be_legacy);
 
-  // Calls `write`, which writes `native_key`, with `batch` and a further condition, and again if only that has failed.
+  // Calls `write`, which writes `native_key`, with `batch` and further conditions, and again if only those have failed.
   // Returns the result, for which the bucket existed, or nothing if the write has no effect because the bucket was
   // deleted, or `bucket.versioning` is outdated.
   Task<std::optional<WriteResult>> WriteBehindFence(Bucket bucket, WriteKind kind, std::string native_key, Batch batch,
@@ -88,9 +88,6 @@ class BucketCatalog {
   // Returns null unless the cache has a recent record that was not flagged.
   const Bucket* FindCached(const std::string& name);
   Task<bool> MayHaveLostFence(const Bucket& bucket, uint64_t hash);
-  // Returns whether `bucket` existed for a write that has passed its fence, and got `version` unless it had no effect.
-  // If not, it has undone the write. Every failure is an InternalError.
-  Task<bool> ConfirmWrite(const Bucket& bucket, WriteKind kind, std::string native_key, std::optional<Version> version);
   Task<bool> HasObjects(const BucketIdentity& bucket);
   Task<> RemoveDeletedBucket(BucketIdentity bucket);
 

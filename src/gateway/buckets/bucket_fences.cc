@@ -69,6 +69,14 @@ KeyCondition BucketFences::RequireAtMost(std::string_view bucket_name, uint64_t 
           .or_absent = true};
 }
 
+// No fence has this name, and an absent key is unchanged only since versions of the group's current lineage.
+KeyCondition BucketFences::RequireLineageAtMost(uint64_t hash, uint64_t lineage) {
+  if (KASKADE_PLANTED_BUG("s3_fence_is_never_lost")) lineage = UINT64_MAX;
+  return {.key = MakeGroupLocalKey(kFenceNamePrefix, hash),
+          .kind = KeyCondition::Kind::kUnchangedSince,
+          .version = {lineage, UINT64_MAX}};
+}
+
 Task<FenceValue> BucketFences::ReadFence(std::string bucket_name, uint64_t hash) {
   const std::optional<ObjectInfo> fence = co_await storage_.Head(MakeFenceKey(name_prefix_, bucket_name, hash));
   const FenceValue value = fence ? ParseTag(*fence) : FenceValue();

@@ -46,6 +46,8 @@ class BucketFences {
   // Returns the condition, for a write of keys with `hash`, that the fence has not passed `value`.
   static KeyCondition RequireAtMost(std::string_view bucket_name, uint64_t hash, FenceValue value,
                                     std::string_view name_prefix = kFenceNamePrefix);
+  // The same, that the group has not restarted with a lineage above `lineage`, which may have lost a fence.
+  static KeyCondition RequireLineageAtMost(uint64_t hash, uint64_t lineage);
 
   // Each returns what it finds in the group of `hash`, and makes that known. The second sends no request.
   Task<FenceValue> ReadFence(std::string bucket_name, uint64_t hash);

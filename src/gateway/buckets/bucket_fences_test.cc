@@ -86,7 +86,7 @@ TEST_F(BucketFenceTest, WriteMovesToTheNextBucketOfThatName) {
   EXPECT_EQ(RunWithOneWrite(cluster_.first.Put("newer")), kOk);
 }
 
-TEST_F(BucketFenceTest, WriteIsUndoneIfItsGroupHasLostTheFence) {
+TEST_F(BucketFenceTest, WriteIsRefusedIfItsGroupHasLostTheFence) {
   const std::string native_key = cluster_.GetKeys(kObjectPrefix).at(0);
   DeleteBucketElsewhere();
   client_.objects.erase(cluster_.GetKeys(kGroupLocalKeyPrefix).at(0));

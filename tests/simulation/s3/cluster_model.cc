@@ -177,7 +177,8 @@ Result<Version> ClusterModel::ApplyWrite(uint32_t caller, const Write& write) {
   const Version version{std::max<uint64_t>(group.lineage, 1), ++group.last_index};
   Result<Version> result = Status(StatusCode::kNoSpace, "injected");
   if (HasSpace(write, gateway::FindObject(group.objects, write.key))) {
-    result = ApplyNativeWrite(group.objects, write, version, environment_.GetUnixMicroseconds(group.clock_error));
+    result = ApplyNativeWrite(group.objects, write, version, environment_.GetUnixMicroseconds(group.clock_error),
+                              group.lineage);
   }
   KASKADE_TRACE(environment_, "    g{} {} {:?}{}: {}", caller, write.data ? "PUT" : "DELETE", write.key,
                 condition.kind == Condition::Kind::kNone ? "" : fmt::format(" if v{}", condition.version.index),

@@ -50,9 +50,13 @@ inline bool IsConditionTrue(const Condition& condition, const Object* current) {
   return condition.kind == Condition::Kind::kNone || (current != nullptr && current->info.version == condition.version);
 }
 
-// The model has no tombstones, as if they were purged at once.
-inline bool IsConditionTrue(const KeyCondition& condition, const Object* current) {
+// The model has no tombstones, as if they were purged at once. `lineage` is that of the group.
+inline bool IsConditionTrue(const KeyCondition& condition, const Object* current, uint64_t lineage) {
   using enum KeyCondition::Kind;
+  if (current == nullptr && condition.kind == kUnchangedSince && condition.version.term >= lineage &&
+      condition.version.index == UINT64_MAX) {
+    return true;
+  }
   if (current == nullptr) return condition.kind == kAbsent || condition.or_absent;
   const std::string tag = GetMetadataValue(current->info.metadata, kTagMetadataName);
   switch (condition.kind) {
@@ -74,13 +78,13 @@ inline bool IsConditionTrue(const KeyCondition& condition, const Object* current
   return false;
 }
 
-inline Status CheckConditions(const NativeObjects& objects, const NativeWrite& write) {
+inline Status CheckConditions(const NativeObjects& objects, const NativeWrite& write, uint64_t lineage) {
   const std::vector<KeyCondition>& conditions = write.options.batch.conditions;
   KASKADE_CHECK(conditions.size() <= kMaxKeyConditionCount);
   for (size_t index = 0; index < conditions.size(); ++index) {
     const std::string& key = conditions[index].key.empty() ? write.key : conditions[index].key;
     KASKADE_CHECK(GetKeyHash(key) == GetKeyHash(write.key));
-    if (!IsConditionTrue(conditions[index], FindObject(objects, key))) {
+    if (!IsConditionTrue(conditions[index], FindObject(objects, key), lineage)) {
       return {StatusCode::kConditionFailed, key, static_cast<uint8_t>(index)};
     }
   }
@@ -101,8 +105,8 @@ inline std::optional<Bytes> ResolvePayload(const NativeObjects& objects, const N
 
 // Applies all records of `write` with `version`, or none.
 inline Result<Version> ApplyNativeWrite(NativeObjects& objects, const NativeWrite& write, Version version,
-                                        uint64_t unix_us) {
-  if (Status status = CheckConditions(objects, write); !status.ok()) return status;
+                                        uint64_t unix_us, uint64_t lineage) {
+  if (Status status = CheckConditions(objects, write, lineage); !status.ok()) return status;
   const std::optional<Bytes> payload = ResolvePayload(objects, write);
   if (!payload) return Status(StatusCode::kConditionFailed, write.key);
   const Batch& batch = write.options.batch;

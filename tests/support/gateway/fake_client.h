@@ -226,7 +226,8 @@ class FakeClient final : public Client, public Executor, public FeedSource {
   Result<Version> ApplyWrite(NativeWrite write) {
     write.key = AddRangeToName(write.key);
     for (KeyCondition& condition : write.options.batch.conditions) condition.key = AddRangeToName(condition.key);
-    return ApplyNativeWrite(objects, write, {term_, ++last_index_}, ReadClock().unix_us);
+    return ApplyNativeWrite(objects, write, {term_, ++last_index_}, ReadClock().unix_us,
+                            lineages_[GetKeyHash(write.key)]);
   }
 
   bool IsAdmittedWhenFull(const std::string& key, const Bytes& data, const PutOptions& options) const {
