@@ -14,6 +14,7 @@
 - `--follow` saves the cursor of its last change after 1 s, also while a read waits for an unavailable group.
 
 **Cost.** A first scan of 400,000 keys took 0.47 to 0.70 s, against 0.41 to 0.76 s, and one of 5,000 keys 0.03 to 0.04 s, against 0.04 to 0.08 s. With an unavailable group, `--from-now` shows its first change after 2 s.
-A status has no last request, so a change of term between it and the group's first page can give a false `loss`.
+A status has no last request, so a change of term between it and the group's first page can give a `rescan`.
+The first version of the fix gave a false `loss` there, and asked a single voter for that page only after 2 s. Its test failed once under load.
 
-**Tests.** `tests/cluster/test_change_stream_faults.py`: the tests with `distant_nodes`, `from_now` and `unavailable_group` in their names.
+**Tests.** `tests/cluster/test_change_stream_faults.py`: the tests with `distant_nodes`, `from_now` and `unavailable_group` in their names. `ChangeCursorTest`.

@@ -112,7 +112,7 @@ def test_output_is_synced_before_the_cursor(start_cluster, tmp_path, monkeypatch
 def test_slow_consumer_scans_many_groups_with_a_short_retention(start_cluster):
     """One pass over the keys takes 27 s, and a group defers its purges for only 5 s after a page."""
     options = {"nodes": 3, "groups": 64}
-    lines_per_s, timeout_s = 6000, 100
+    lines_per_s = 6000
     cluster = start_cluster(**options)
     set_tombstone_retention(cluster, 1, **options)
     keys = make_keys(160_000, 12)
@@ -134,7 +134,7 @@ def test_slow_consumer_scans_many_groups_with_a_short_retention(start_cluster):
             words.update(line.split())
             if line_count % 200 == 0:
                 time.sleep(max(0, start_time + line_count / lines_per_s - time.monotonic()))
-            assert line_count < lines_per_s * timeout_s, "the scan does not end"
+            assert line_count < 2 * len(keys), "the groups are scanned again and again"
         assert process.wait() == 0 and set(keys) <= words
     finally:
         kill_child(process)

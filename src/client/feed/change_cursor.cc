@@ -86,9 +86,13 @@ Status ChangeCursor::SetRanges(const std::vector<HashRange>& ranges, std::vector
 }
 
 bool ChangeCursor::HandlePage(Group& group, const FeedPage& page, std::vector<Change>& changes) const {
+  // Rule F6 cannot prove a start that is a no-op of an earlier term. The group is then one without a start.
+  const bool may_lack_start = group.skips_existing && page.lineage == group.feed.lineage;
   const FeedStep step = group.feed.HandlePage(page);
+  const bool has_taken_page = group.feed.source == page.applied && group.feed.last_request == page.last_request;
+  if (has_taken_page || step.reset != FeedReset::kNone) group.skips_existing = false;
   if (step.reset != FeedReset::kNone) {
-    const bool is_loss = step.reset == FeedReset::kLoss;
+    const bool is_loss = step.reset == FeedReset::kLoss && !may_lack_start;
     changes.push_back(MakeRangeChange(is_loss ? Change::Kind::kLoss : Change::Kind::kRescan, page.range));
     group.is_rescanning = true;
   }

@@ -13,7 +13,8 @@ struct ChangeCursor {
   struct Group {
     FeedCursor feed;
     bool is_rescanning = false;
-    bool skips_existing = false;  // Its start is not known yet. Only the first read of a stream can find it.
+    // It has yet to take a page. Its start, if `feed` has one, is from a status, and so lacks the last request.
+    bool skips_existing = false;
   };
 
   // `scope` names the cluster and what the client may see of it.

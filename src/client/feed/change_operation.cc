@@ -69,13 +69,15 @@ void ChangeOperation::HandleReply(FeedPageReply&& reply) {
     stored_pages_.try_emplace(reply.header.tag, std::move(reply));
     return;
   }
-  for (const FeedPage& page : reply.pages) HandlePage(page);
+  bool has_advanced = false;
+  for (const FeedPage& page : reply.pages) has_advanced |= HandlePage(page);
   const auto request = page_requests_.extract(reply.header.tag);
   if (!request) {
     for (const FeedPage& page : reply.pages) EvaluateGroup(page.group);
     return;
   }
   const GroupId group = request.mapped().group;
+  state_->groups.at(group).page_node = has_advanced ? request.mapped().node : kNoNode;
   if (reply.pages.empty()) return failed_groups_.push_back(group);
   state_->groups.at(group).is_queued = false;
   EvaluateGroup(group);
@@ -165,6 +167,7 @@ Status ChangeOperation::FollowGroups() {
         std::ranges::count_if(state.groups, [](const auto& item) { return !item.second.is_current; });
   }
   std::erase_if(state.lagging_groups, is_retired);
+  std::erase_if(state.advanced_groups, is_retired);
   std::erase_if(failed_groups_, is_retired);
   std::erase_if(page_requests_, [&](const auto& item) { return is_retired(item.second.group); });
   return {};
@@ -221,20 +224,20 @@ void ChangeOperation::UpdateStart(GroupId group_id) {
     const LogPosition last{status->last_term ? *status->last_term : status->applied_term, status->last_index};
     group.skipped_position = std::max(group.skipped_position, last);
     const LogPosition applied{status->applied_term, status->applied_index};
-    if (!cursor.skips_existing && applied <= cursor.feed.source) continue;
-    // Rule F6 can prove `applied` in a later term only if it is a request, so the cursor needs a page soon.
-    cursor = {.feed = {.range = cursor.feed.range,
-                       .lineage = status->lineage,
-                       .position = applied.index,
-                       .source = applied,
-                       .last_request = applied}};
-    group.lacks_page = true;
+    if (!cursor.skips_existing || applied < cursor.feed.source) continue;
+    cursor.feed = {.range = cursor.feed.range,
+                   .lineage = status->lineage,
+                   .position = applied.index,
+                   .source = applied,
+                   .last_request = applied};
+    cursor.skips_existing = applied.index != 0;
   }
 }
 
 void ChangeOperation::RescanGroupsWithoutStart() {
   for (ChangeCursor::Group& cursor : state_->cursor.groups) {
-    if (cursor.skips_existing) ChangeCursor::ResetGroup(cursor, /*lineage=*/0, Change::Kind::kRescan, changes_);
+    if (cursor.skips_existing && cursor.feed.source.index == 0)
+      ChangeCursor::ResetGroup(cursor, /*lineage=*/0, Change::Kind::kRescan, changes_);
   }
 }
 
@@ -268,18 +271,22 @@ void ChangeOperation::SendPolls() {
 }
 
 void ChangeOperation::RequestPages() {
-  while (!state_->lagging_groups.empty() && page_requests_.size() < kMaxPageRequestCount) {
-    const GroupId group_id = state_->lagging_groups.front();
-    state_->lagging_groups.pop_front();
+  while (page_requests_.size() < kMaxPageRequestCount) {
+    std::deque<GroupId>& queue = state_->lagging_groups.empty() ? state_->advanced_groups : state_->lagging_groups;
+    if (queue.empty()) return;
+    const GroupId group_id = queue.front();
+    queue.pop_front();
     ChangeStreamState::Group& group = state_->groups.at(group_id);
     const TargetSet sources = ListSources(group_id);
     group.is_queued = !sources.empty();
     if (sources.empty()) continue;
     const NodeId node = sources[group.failure_count % sources.size()];
     const ChangeCursor::Group& cursor = GetCursor(group_id);
+    // Without a pair, the start may still move past the records.
+    const bool needs_records = !state_->is_starting || group.target;
     FeedPageRequest request{.tag = CreateTag(),
                             .queries = {cursor.feed.MakeQuery(group_id)},
-                            .limit = std::min(state_->page_size, kMaxFeedPageRecordCount),
+                            .limit = needs_records ? std::min(state_->page_size, kMaxFeedPageRecordCount) : 0,
                             .filter = {.prefixes = {state_->cursor.prefix}}};
     const TimePoint expiry_time = context_.ComputeResendTime(group.failure_count);
     page_requests_[request.tag] = {group_id, node, expiry_time};
@@ -288,16 +295,15 @@ void ChangeOperation::RequestPages() {
   }
 }
 
-void ChangeOperation::HandlePage(const FeedPage& page) {
+bool ChangeOperation::HandlePage(const FeedPage& page) {
   const auto found = state_->groups.find(page.group);
-  if (found == state_->groups.end()) return;
+  if (found == state_->groups.end()) return false;
   ChangeStreamState::Group& group = found->second;
   ChangeCursor::Group& cursor = GetCursor(page.group);
   const Epoch lineage = cursor.feed.lineage;
   const auto previous_count = static_cast<ptrdiff_t>(changes_.size());
   const bool has_changed = state_->cursor.HandlePage(cursor, page, changes_);
-  if (cursor.feed.source == page.applied && cursor.feed.last_request == page.last_request) group.lacks_page = false;
-  if (!has_changed) return;
+  if (!has_changed) return false;
   const auto is_object = [](const Change& change) {
     return change.kind == Change::Kind::kPut || change.kind == Change::Kind::kDelete;
   };
@@ -310,6 +316,7 @@ void ChangeOperation::HandlePage(const FeedPage& page) {
   group.failure_count = 0;
   if (cursor.feed.lineage != lineage) group.known_index = 0;
   if (!group.is_current) deadline_ = context_.ComputeDeadline();
+  return true;
 }
 
 void ChangeOperation::EvaluateGroup(GroupId group_id) {
@@ -319,7 +326,7 @@ void ChangeOperation::EvaluateGroup(GroupId group_id) {
   if (state_->is_starting && !group.target) UpdateStart(group_id);
   if (!group.is_current) UpdateTarget(group_id);
   const ChangeCursor::Group& cursor = GetCursor(group_id);
-  if (!group.is_current && !group.lacks_page && !cursor.is_rescanning && cursor.feed.IsComplete() &&
+  if (!group.is_current && !cursor.skips_existing && !cursor.is_rescanning && cursor.feed.IsComplete() &&
       group.ReachesTarget(cursor.feed.lineage, cursor.feed.position)) {
     group.is_current = true;
     --state_->pending_group_count;
@@ -332,8 +339,8 @@ void ChangeOperation::EvaluateGroup(GroupId group_id) {
 
 // A scan that has started goes first, since its voter defers purges only while it continues.
 void ChangeOperation::QueueGroup(GroupId group_id) {
-  std::deque<GroupId>& queue = state_->lagging_groups;
-  queue.insert(GetCursor(group_id).feed.IsScanning() ? queue.begin() : queue.end(), group_id);
+  if (GetCursor(group_id).feed.IsScanning()) return state_->lagging_groups.push_front(group_id);
+  (state_->groups.at(group_id).is_current ? state_->advanced_groups : state_->lagging_groups).push_back(group_id);
 }
 
 // Each pair gives a valid target. A later one may be lower, since a new primary discards uncommitted entries.
@@ -369,14 +376,17 @@ void ChangeOperation::UpdateTarget(GroupId group_id) {
 }
 
 TargetSet ChangeOperation::ListSources(GroupId group_id) const {
+  const ChangeStreamState::Group& group = state_->groups.at(group_id);
   const ChangeCursor::Group& cursor = GetCursor(group_id);
+  if (state_->is_starting && !group.target && !cursor.skips_existing) return {};
+  // Only the voter that serves a scan defers its purges. Its status may be older than its pages.
+  if (cursor.feed.IsScanning() && group.page_node != kNoNode && group.failure_count == 0) return {group.page_node};
   TargetSet sources;
-  if (state_->is_starting && !state_->groups.at(group_id).target) return sources;
   for (const Member voter : context_.map.groups[group_id].voters) {
     const FeedStatus* status = FindStatus(voter.node, group_id);
     if (status == nullptr || !state_->nodes[voter.node].is_responsive || status->lineage < cursor.feed.lineage)
       continue;
-    const bool has_page = state_->groups.at(group_id).lacks_page || status->applied_index > cursor.feed.position;
+    const bool has_page = cursor.skips_existing || status->applied_index > cursor.feed.position;
     if (status->lineage > cursor.feed.lineage || (has_page && status->applied_index >= cursor.feed.source.index)) {
       sources.insert(status->is_primary ? sources.begin() : sources.end(), voter.node);
     }

@@ -31,9 +31,9 @@ struct ChangeStreamState {
     LogIndex known_index = 0;  // The cursor has seen that it was committed before the round began.
     // With `skips_existing`: the end of the voters' logs at the stream's start. The changes through it are omitted.
     LogPosition skipped_position;
-    bool lacks_page = false;  // Its cursor was made from a status, which has no last request.
     bool is_current = false;
-    bool is_queued = false;  // It is in `lagging_groups`, or a request for its page is running or has just failed.
+    bool is_queued = false;      // It is in a queue, or a request for its page is running or has just failed.
+    NodeId page_node = kNoNode;  // Of the latest reply to a request, if that has advanced the cursor.
     uint32_t failure_count = 0;
   };
 
@@ -46,14 +46,15 @@ struct ChangeStreamState {
   ChangeCursor cursor;
   uint32_t page_size = 0;
   bool is_starting = false;     // It skips existing objects, and awaits the replies to its first poll.
-  bool may_lack_starts = true;  // Some groups of `cursor` may have `skips_existing`.
+  bool may_lack_starts = true;  // Some groups of `cursor` may have `skips_existing` and no `source`.
   std::weak_ptr<ChangeOperation> operation;
   uint64_t round = 0;
   boost::unordered_flat_map<GroupId, Group> groups;
   std::vector<Node> nodes;
   size_t pending_group_count = 0;  // Of those that are not current. With 0, the next read starts a round.
   std::deque<GroupId> lagging_groups;
-  Epoch evaluated_epoch = 0;  // All groups have been evaluated with the voters of this map.
+  std::deque<GroupId> advanced_groups;  // They are current, and have had later writes. They wait for `lagging_groups`.
+  Epoch evaluated_epoch = 0;            // All groups have been evaluated with the voters of this map.
   TimePoint next_poll_time = TimePoint::min();
   Duration stalled_time{};  // How long the reads have run since a pending group last advanced.
 };
@@ -108,7 +109,8 @@ class ChangeOperation final : public ClientOperation {
   void RescanGroupsWithoutStart();
   void SendPolls();
   void RequestPages();
-  void HandlePage(const FeedPage& page);
+  // Returns whether the cursor has changed.
+  bool HandlePage(const FeedPage& page);
   // Updates the target of `group_id`, marks it as current if it has reached that, and queues it if it lags.
   void EvaluateGroup(GroupId group_id);
   void QueueGroup(GroupId group_id);
