@@ -23,6 +23,16 @@ The command turns records into S3 operations, and performs those with the gatewa
 
 The command's thread blocks on the quarantines, and the gateway's coroutines run on the client's thread. `GatewaySession` passes a coroutine between the two for each chunk.
 
+## The campaign
+
+`test_recovery_campaign.py` takes about 8 s a round. It found three mistakes in the first version of this work:
+
+| Rounds | Mistake |
+|---|---|
+| 4 of 80 | [`wait-clean` returned before the quarantine was complete](bugs/wait-clean-precedes-quarantine.md). One of the four may have been the next. |
+| 4 of 220 | A delete of the version `null` and a later put of an unversioned key are under two native keys. The restore applied the put and then the older delete (`test_put_after_a_delete_of_the_null_version_is_restored`). |
+| 1 of 100 | A lifecycle rule deleted a version between the restore of its part and the read-back, which failed the command |
+
 ## What stays open
 
 - A quarantine has only the newest record of each key. If a lost history deleted an object, enabled versioning and then wrote the key, the delete is in no quarantine, and the object stays as the version `null`.

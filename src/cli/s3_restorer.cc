@@ -11,6 +11,24 @@ using enum RestoreOutcome;
 using gateway::Bucket;
 using Kind = S3Name::Kind;
 
+namespace {
+
+// Whether `record`, one of the `records` of an S3 key, has no effect of its own.
+bool IsSideRecord(const QuarantinedS3Record& record, const std::vector<const QuarantinedS3Record*>& records,
+                  bool has_versions) {
+  // The write of a version puts or deletes the object's own key too.
+  if (record.name.kind == Kind::kObject) return record.IsDelete() ? has_versions : gateway::IsPointer(record.info);
+  // The version `null` has two native keys, so its tombstone can stand beside a later put at the object's key.
+  const auto is_later_object = [&](const QuarantinedS3Record* other) {
+    return other->name.kind == Kind::kObject && !other->IsDelete() && !gateway::IsPointer(other->info) &&
+           other->GetRecord().position > record.GetRecord().position;
+  };
+  return record.IsDelete() && record.name.version_id == gateway::kNullVersionId &&
+         std::ranges::any_of(records, is_later_object);
+}
+
+}  // namespace
+
 RestoreOutcomes S3Restorer::RestoreRecords(S3RecordSpan records) {
   if (options_.target_key) {
     CopyNewestObject(records);
@@ -74,13 +92,13 @@ void S3Restorer::RestoreKey(const std::vector<const QuarantinedS3Record*>& recor
   const bool has_versions =
       std::ranges::count(records, Kind::kVersion, [](auto* each) { return each->name.kind; }) != 0;
   std::vector<const QuarantinedS3Record*> changes;
-  const QuarantinedS3Record* side_record = nullptr;  // The write of a version puts or deletes the object's own key too.
+  std::vector<const QuarantinedS3Record*> side_records;
   Bucket lost{name.bucket, {name.bucket.id, ReadSystemClock().unix_us}};
   bool has_puts = false;
   for (const QuarantinedS3Record* record : records) {
     const bool is_put = !record->IsDelete();
-    if (record->name.kind == Kind::kObject && (is_put ? gateway::IsPointer(record->info) : has_versions)) {
-      side_record = record;
+    if (IsSideRecord(*record, records, has_versions)) {
+      side_records.push_back(record);
     } else if (record->object && record->object->placeholder) {
       outcomes_.emplace(record->item, kInternal);
     } else if ((is_put && !record->object && !gateway::IsDeleteMarker(record->info)) ||
@@ -106,11 +124,12 @@ void S3Restorer::RestoreKey(const std::vector<const QuarantinedS3Record*>& recor
   });
   if (!changes.empty())
     S3ObjectRestorer(quarantine_, session_, options_, bucket.value(), name.key).RestoreChanges(changes, outcomes_);
-  if (side_record == nullptr) return;
   const bool is_in_effect = has_versions && std::ranges::all_of(records, [&](const QuarantinedS3Record* record) {
-                              return record == side_record || IsInEffect(outcomes_.at(record->item));
+                              const auto outcome = outcomes_.find(record->item);
+                              return outcome == outcomes_.end() || IsInEffect(outcome->second);
                             });
-  outcomes_.emplace(side_record->item, is_in_effect ? kCurrent : kInternal);
+  for (const QuarantinedS3Record* record : side_records)
+    outcomes_.emplace(record->item, is_in_effect ? kCurrent : kInternal);
 }
 
 // A part without a live object is restored too, unless it was deleted since: its object may be on another disk.

@@ -36,6 +36,10 @@ SIZE_WEIGHTS = {(0,): 1, (3000,): 20, (300_000,): 3, (1_500_000,): 1}
 PART_SIZE_WEIGHTS = {(3000,): 8, (300_000,): 2, (5 * MIB, 100): 1}
 
 
+def put_rules(s3, bucket):
+    s3.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration={"Rules": RULES})
+
+
 @dataclasses.dataclass
 class KeyHistory:
     versions: dict = dataclasses.field(default_factory=dict)  # The bytes by ID, oldest first. A marker has None.
@@ -61,7 +65,7 @@ class Workload:
         self.phase = "common"
         for bucket in BUCKETS:
             s3.create_bucket(Bucket=bucket)
-            s3.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration={"Rules": RULES})
+            put_rules(s3, bucket)
         enable_versioning(s3, "versioned")
 
     def get_history(self, bucket, key):
@@ -190,6 +194,9 @@ def test_runbooks_recover_every_acknowledged_version(start_cluster, generator):
 
         workload.phase = "later"
         wait_until(lambda: all(get_outcome(s3.head_bucket, Bucket=name) == "OK" for name in BUCKETS), "buckets", 20)
+        for bucket in BUCKETS:  # Rules with too many replicas in restarted groups are not in force.
+            if get_outcome(s3.get_bucket_lifecycle_configuration, Bucket=bucket) == "NoSuchLifecycleConfiguration":
+                put_rules(s3, bucket)
         workload.send_requests(generator.choice((0, 10, 30)))
         wait_until(lambda: all("Uploads" not in s3.list_multipart_uploads(Bucket=name) for name in BUCKETS), "expiry")
         if generator.random() < 0.25:

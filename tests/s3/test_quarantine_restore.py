@@ -92,6 +92,17 @@ def test_versions_and_markers_return_with_their_ids(start_s3):
     assert read_object(s3, "clips", "undeleted") == b"kept"
 
 
+def test_put_after_a_delete_of_the_null_version_is_restored(start_s3):
+    cluster, s3 = start_s3()
+    put_object(s3, "film", b"first")
+    with lose_writes(cluster):
+        s3.delete_object(Bucket="clips", Key="film", VersionId="null")
+        put_object(s3, "film", b"second")
+    return_disk(cluster, 2)
+    restore_and_discard(cluster)
+    assert read_object(s3, "clips", "film") == b"second"
+
+
 def test_later_writes_and_deletes_stay_in_effect(start_s3):
     cluster, s3 = start_s3()
     s3.create_bucket(Bucket="plain")
