@@ -113,6 +113,15 @@ bool HasOutdatedRow(const LossAssessment& assessment, const ClusterMap& current_
   });
 }
 
+// Whether the monitors are about to give a group of `assessment` a new term. They leave a failed primary's groups to a
+// ballot for a moment. That term would void a plan that the operator has reviewed.
+bool AwaitsAppointment(const LossAssessment& assessment, const ClusterMap& map) {
+  return std::ranges::any_of(assessment.groups, [&](const LostGroup& lost) {
+    const GroupRow* row = map.groups.Find(lost.group);
+    return row != nullptr && !map.IsLive(row->primary) && map.CountLiveVoters(*row) != 0;
+  });
+}
+
 // The inspection waits for nodes that are starting, and those answer only once a later map than `map` has registered
 // them. So this updates `map`, and repeats the assessment until it matches the nodes' states.
 Result<LossAssessment> AssessLossOnCurrentMap(const AdminSession& session, const std::vector<NodeId>& lost_nodes,
@@ -127,7 +136,9 @@ Result<LossAssessment> AssessLossOnCurrentMap(const AdminSession& session, const
     KASKADE_RETURN_IF_ERROR(current_map.status());
     if (std::ranges::equal(map.nodes, current_map->nodes, {}, get_state, get_state) &&
         !(assessment.ok() && HasOutdatedRow(*assessment, *current_map))) {
-      return assessment;
+      if (!assessment.ok() || !AwaitsAppointment(*assessment, *current_map) || ReadSystemClock().now >= deadline)
+        return assessment;
+      std::this_thread::sleep_for(kQuorumPollInterval);
     }
     map = *std::move(current_map);
   }

@@ -380,6 +380,7 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
   const std::set<NodeId> stopped(nodes.begin(), nodes.end());
   const bool is_any_up = std::ranges::any_of(nodes, [&](NodeId node) { return map.GetNode(node).up; });
   std::vector<GroupId> blocking_groups;
+  bool are_reports_pending = true;  // Of all blocking groups. The caller then repeats its query.
   for (const GroupId group : map.groups.GetIds()) {
     const GroupRow& row = map.groups[group];
     const auto is_stopped = [&](Member member) { return stopped.contains(member.node) && map.GetNode(member.node).up; };
@@ -393,10 +394,13 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
       return map.IsLive(voter) && !is_stopped(voter) && view.reports.HasCompleteCopy(group, voter.node) &&
              status.space == SpaceState::kNormal && !status.slow;
     });
-    if (remaining_count < 2) blocking_groups.push_back(group);
+    if (remaining_count >= 2) continue;
+    blocking_groups.push_back(group);
+    are_reports_pending &= view.reports.IsReportPending(group) && map.CountLiveVoters(row) == row.voters.size() &&
+                           IsQuorum(row.voters.size() - std::ranges::count_if(row.voters, is_stopped));
   }
   if (blocking_groups.empty()) return is_any_up ? CheckWitnessMajority(view.log.GetState(), stopped) : Status();
-  return MakeError(StatusCode::kConditionFailed,
+  return MakeError(are_reports_pending ? StatusCode::kUnavailable : StatusCode::kConditionFailed,
                    "{} groups would keep fewer than 2 complete live voters whose disks are neither full nor slow: {}",
                    blocking_groups.size(), FormatFirstIds(blocking_groups));
 }

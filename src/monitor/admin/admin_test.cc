@@ -58,6 +58,22 @@ TEST_F(AdminTest, EveryMonitorNoticesAStoreThatRefusesWritesWithoutBeingAsked) {
   }
 }
 
+TEST_F(AdminTest, OkToStopAwaitsTheReportOfANewTerm) {
+  const GroupRow row = cluster_.map.groups[0];
+  const json request = {{"command", "ok-to-stop"}, {"nodes", {6}}};
+  cluster_.nodes[row.primary.node].edit_health = [](GroupHealth& health) {
+    if (health.group == 0) health = {.group = 0, .row_version = health.row_version, .state = GroupState::kPeering};
+  };
+  cluster_.SendToMonitors(MakeNodePeer(row.primary.node), TermRequestBatch{{{0, row.term, row.primary.node}}});
+  cluster_.RunFor(1s);
+  ASSERT_NE(cluster_.map.groups[0].term, row.term);
+  EXPECT_EQ(cluster_.CallMonitorOnce(request, 200ms).code, StatusCode::kUnavailable);
+  EXPECT_EQ(cluster_.CallMonitor(request).code, StatusCode::kConditionFailed);
+  cluster_.nodes[row.primary.node].edit_health = [](GroupHealth&) {};
+  cluster_.RunFor(1s);
+  EXPECT_EQ(cluster_.CallMonitor(request).code, StatusCode::kOk);
+}
+
 TEST_F(AdminTest, AQueryOutlastsAShortLossOfTheLead) {
   ASSERT_TRUE(cluster_.GetMonitor(0).IsLeader());
   cluster_.probe_delay = 450ms;
