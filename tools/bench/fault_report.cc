@@ -286,11 +286,13 @@ std::optional<uint64_t> FaultAnalysis::FindMapTime() const {
 }
 
 // A clean state right after a fault may only mean that the fault is not detected yet, so an unclean one must precede.
+// An unclean one before the map shows the fault may have another cause.
 std::optional<uint64_t> FaultAnalysis::FindCleanTime() const {
+  const uint64_t detection_ns = FindMapTime().value_or(fault_.injected_ns);
   bool was_unclean = false;
   for (const HealthSample& sample : cluster_.health) {
     if (sample.time_ns >= end_ns_) break;
-    if (sample.time_ns < fault_.injected_ns) {
+    if (sample.time_ns < detection_ns) {
       was_unclean = !sample.clean;
     } else if (!sample.clean) {
       was_unclean = true;

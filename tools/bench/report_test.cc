@@ -155,6 +155,13 @@ TEST_F(ReportTest, RecoveryFiguresBelongToTheRestart) {
   EXPECT_EQ(faults[1]["recovery_bytes"], 9000);
 }
 
+TEST_F(ReportTest, CleanStateBeforeTheDownMarkEndsNoFault) {
+  AddFault(1000, kKill, 0);
+  record_.cluster.node_events = {{1300 * kMs, 0, NodeEvent::Kind::kDown}};
+  record_.cluster.health = {{950 * kMs, false}, {1050 * kMs, true}, {1350 * kMs, false}, {5000 * kMs, true}};
+  EXPECT_EQ(Build()["faults"][0]["time_to_clean_s"], 4);
+}
+
 TEST_F(ReportTest, DownMarkWithoutFaultIsFalse) {
   AddFault(1000, kKill, 0);
   AddFault(2000, kRestart, 0);
