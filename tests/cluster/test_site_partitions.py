@@ -68,6 +68,8 @@ def test_the_marks_settle_and_one_site_serves(network, splits_monitors):
 
         network.load_firewall_rules("add rule inet fault input ct mark 3 drop\n")
         deadline = time.monotonic() + 90
+        if splits_monitors:  # The witnesses are split too, so the first verdict may take longer than a quiet period.
+            wait_until(lambda: " down" in deployment.read_log("monitor-2"), "a node is marked down", timeout_s=90)
         change_count = None
         while change_count != (change_count := count_node_changes(deployment)):
             assert_promise(time.monotonic() < deadline, f"the monitors have marked nodes {change_count} times")
