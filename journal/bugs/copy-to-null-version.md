@@ -28,4 +28,4 @@ Only gateways and admins may move: a native client reads a used blob only under 
 **Cost.** Disk format 6. An inline object takes a refused write first, since only the primary knows the payload's form.
 The delete of an older object of 4 KiB, 1 MiB and 32 MiB took 65 to 67, 50 to 52 and 50 to 54 ms instead of 66 to 70, 89 to 96 and 269 to 333 (three alternating runs; 1 ms messages, 8 ms syncs, a busy machine).
 
-**Tests.** `test_null_version.py`, `MoveTest` and `MovedBlobTest`. Both simulators send moves.
+**Tests.** `test_null_version.py`, `test_null_version_during_upgrade.py`, `MoveTest` and `MovedBlobTest`. Both simulators send moves.
