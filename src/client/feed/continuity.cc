@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "client/routing/map_cache.h"
 
 namespace kaskade {
 
@@ -28,13 +27,6 @@ bool IsRefutedByPair(const FeedCursor& cursor, LogIndex known_index, const FeedS
   const bool is_shorter =
       first.lineage == cursor.lineage && std::max(first.last_index, second.last_index) < known_index;
   return is_shorter || cursor.Contradicts(first) || cursor.Contradicts(second);
-}
-
-// A lower lineage alone proves nothing: the voters from before a `declare-lost` may still run.
-bool IsLineageAbandoned(Epoch lineage, const FeedStatus& status, const ClusterMap& map, MapCache& map_cache) {
-  if (status.lineage >= lineage || status.lineage != map.groups[status.group].lineage) return false;
-  // A lineage is the epoch that starts it, so each later map of that history has it.
-  return map.epoch >= lineage || map_cache.CheckEpochIsAbandoned(lineage);
 }
 
 }  // namespace kaskade
