@@ -37,5 +37,6 @@ The command's thread blocks on the quarantines, and the gateway's coroutines run
 
 - A quarantine has only the newest record of each key. If a lost history deleted an object, enabled versioning and then wrote the key, the delete is in no quarantine, and the object stays as the version `null`.
 - Unfinished uploads, policies, CORS and lifecycle rules are not restored from a quarantine. Documents have nine replicas.
+- A restore of etcd and of disks whose proofs still hold forks a group without a restart, so nothing marks its records. Absent keys are then conflicts, which `--create` restores, and an upload that is open again expires with its parts.
 - A delete of an absent key that a node of release 0.3.0 has answered left no tombstone.
 - Below cluster version 3 there are no batches, so S3 records wait for `finish-upgrade`.

@@ -122,7 +122,7 @@ S3ObjectRestorer::Plan S3ObjectRestorer::PlanPut(const QuarantinedS3Record& reco
     const bool is_older = PrecedesRecord(GetClientWriteVersion(*live), live->modified_unix_us, record.GetRecord());
     return is_older ? plan : Plan{kConflict};
   }
-  if (!IsAbsentSinceFork(keys_.GetVersionKey(version_id), record)) return {kConflict};
+  if (!options_.creates && !IsAbsentSinceFork(keys_.GetVersionKey(version_id), record)) return {kConflict};
   // A version that keeps its ID stays behind later ones. But a key without any may have had a later marker.
   const bool is_ordered_by_id = keeps_id && !is_null && newest_version_id_.has_value();
   return is_ordered_by_id || IsKeyUnchanged(record) ? plan : Plan{kConflict};
