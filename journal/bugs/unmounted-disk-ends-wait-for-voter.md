@@ -18,7 +18,10 @@ The other uses of the test are now `IsReplaced`. Dropping a replaced voter is sa
 | A field in the node's record | Clients of 0.3.0 could not decode the map. Generation 0 needs no new format, and their nodes already treat it as replaced. |
 | Weight 0, which `declare-lost` sets | The node's next boot ends it, possibly before the primary has seen it. It also cannot express a node that is already back. |
 | Remove the voter from the row | One report would then be a blocking set, and miss an entry of the other two. |
-| No wait if the store has only renewed its ID, after a salvage or a detected rollback | A snapshot that was mounted by mistake looks the same. A salvaged store may still hold the put, and its reports count for nothing. |
+| Wait also if the store has only renewed its ID, after a salvage or a detected rollback | The first version. Three fault tests hung: one disk had failed, the other holder had lost only its proof, and the group waited for a store that could never return. |
+| Give a renewed store up at its boot | A snapshot that was mounted by mistake looks the same, and the real disk would then no longer be reinstated in any group. |
+
+A renewed ID now keeps the lower half of the old one, so the monitors can tell it from an unrelated store without a new format. They give the awaited voter up only in a group that reports the wait, and only if its node runs on a renewal of that store. Such a disk has shown a fault of its own, which an empty directory has not.
 
 **Why the simulator missed it.** It lost no disk after an undetected rollback, and counted an unmounted disk as lost. It now unmounts another voter beside such a rollback, and always returns that disk.
 

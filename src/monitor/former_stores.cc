@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "base/store_id.h"
 #include "map/quorum.h"
 
 namespace kaskade {
@@ -64,6 +65,21 @@ void ReinstateReturnedStores(EpochBuilder& builder) {
       }
       return !IsNamedInAnyRow(builder, former);
     });
+  }
+}
+
+void EndWaitsForRenewedStores(EpochBuilder& builder, const std::map<NodeId, std::vector<GroupId>>& groups_by_node) {
+  for (const auto& [node, groups] : groups_by_node) {
+    const NodeLedger ledger = builder.GetLedger(node);
+    for (const FormerStore& store : ledger.former_stores) {
+      if (store.store_id == ledger.store_id || !HaveSameOrigin(store.store_id, ledger.store_id)) continue;
+      for (const GroupId group : groups) {
+        const Member voter{node, store.generation};
+        if (!Contains(builder.GetRow(group).voters, voter)) continue;
+        KASKADE_COVER("monitor: a renewed store ends a wait");
+        ReplaceMember(builder, group, voter, {node, kLostGeneration});
+      }
+    }
   }
 }
 

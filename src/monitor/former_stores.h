@@ -2,6 +2,9 @@
 
 // Rule O: a store that its node has left, such as a disk that was not mounted, keeps its memberships for its return.
 
+#include <map>
+#include <vector>
+
 #include "monitor/epochs/epoch_builder.h"
 
 namespace kaskade {
@@ -18,5 +21,9 @@ void ReinstateReturnedStores(EpochBuilder& builder);
 // such a store from the past members once its node runs on another. Clients take any that remains for a possible holder
 // of the payloads that all others lack.
 void ForgetDeclaredStores(EpochBuilder& builder);
+
+// Gives kLostGeneration to each awaited voter whose node runs on the same data under a renewed store ID, after a
+// salvage or a detected rollback. That disk has returned, and is itself the failed one.
+void EndWaitsForRenewedStores(EpochBuilder& builder, const std::map<NodeId, std::vector<GroupId>>& groups_by_node);
 
 }  // namespace kaskade

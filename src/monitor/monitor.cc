@@ -51,7 +51,7 @@ class MonitorImpl final : public Monitor {
         waiting_groups_(GetMap(), reports_),
         sequences_(options_, clock, GetState(), *arbiter_, store),
         boots_(options_, clock, log_, sequences_, network),
-        planner_(options_, clock, log_, reports_, *arbiter_, sequences_, boots_),
+        planner_(options_, clock, log_, reports_, *arbiter_, sequences_, boots_, waiting_groups_),
         admin_({options_, clock, log_, reports_, leadership_, planner_, probe_, sequences_, waiting_groups_, *arbiter_},
                network) {}
 

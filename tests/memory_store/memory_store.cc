@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/store_id.h"
 
 namespace kaskade {
 namespace {
@@ -16,7 +17,7 @@ double MapToUnitInterval(uint64_t bits) { return static_cast<double>(bits >> 11)
 
 MemoryStore::MemoryStore(MemoryImage image, const MemoryStoreOptions& options)
     : options_(options), random_(options.seed), image_(std::move(image)), requested_sequence_(image_.sequence) {
-  if (image_.identity.store_id == 0) RenewStoreId();
+  if (image_.identity.store_id == 0) image_.identity.store_id = random_() | 1;
   may_reuse_boot_count_ = image_.opened_state == std::pair(image_.identity.boot_count, image_.sequence);
   image_.opened_state = {++image_.identity.boot_count, image_.sequence};
   durable_image_ = image_;
@@ -25,7 +26,9 @@ MemoryStore::MemoryStore(MemoryImage image, const MemoryStoreOptions& options)
   }
 }
 
-void MemoryStore::RenewStoreId() { image_.identity.store_id = durable_image_.identity.store_id = random_() | 1; }
+void MemoryStore::RenewStoreId() {
+  image_.identity.store_id = durable_image_.identity.store_id = MakeRenewedStoreId(image_.identity.store_id, random_());
+}
 
 bool MemoryStore::ReuseBootCount() {
   if (!std::exchange(may_reuse_boot_count_, false)) return false;

@@ -22,7 +22,7 @@ constexpr size_t kNodesPerColdStartTimeout = 100;
 
 EpochPlanner::EpochPlanner(const MonitorOptions& options, const Clock& clock, const EpochLog& log,
                            const ReportTable& reports, const FailureArbiter& arbiter, const SequenceTable& sequences,
-                           BootRegistry& boots)
+                           BootRegistry& boots, const WaitingGroupTable& waiting_groups)
     : options_(options),
       clock_(clock),
       log_(log),
@@ -30,6 +30,7 @@ EpochPlanner::EpochPlanner(const MonitorOptions& options, const Clock& clock, co
       reports_(reports),
       arbiter_(arbiter),
       boots_(boots),
+      waiting_groups_(waiting_groups),
       node_policy_(options, clock, reports, arbiter, sequences),
       witness_policy_(options, log, reports, arbiter),
       row_changes_(state_.map),
@@ -171,6 +172,7 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
   term_requests_.ApplyRequests(*builder, reports_);
   if (runs_background || is_request_urgent) row_changes_.ApplyRequests(*builder);
   if (runs_background) ForgetDeclaredStores(*builder);
+  if (runs_policy) EndWaitsForRenewedStores(*builder, waiting_groups_.ListGroupsByAwaitedNode());
   if (runs_policy) PlanBackgroundChanges(*builder);
   if (runs_policy && !is_boot_due) RaiseVersionForServers(*builder, options_, log_, arbiter_);
   if (builder->GetNodes().empty()) return std::nullopt;

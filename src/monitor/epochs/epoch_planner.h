@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "monitor/admin/waiting_groups.h"
 #include "monitor/boot_registry.h"
 #include "monitor/epochs/epoch_builder.h"
 #include "monitor/placement/node_policy.h"
@@ -19,7 +20,8 @@ namespace kaskade {
 class EpochPlanner {
  public:
   EpochPlanner(const MonitorOptions& options, const Clock& clock, const EpochLog& log, const ReportTable& reports,
-               const FailureArbiter& arbiter, const SequenceTable& sequences, BootRegistry& boots);
+               const FailureArbiter& arbiter, const SequenceTable& sequences, BootRegistry& boots,
+               const WaitingGroupTable& waiting_groups);
 
   // Call once the state is loaded.
   void Start();
@@ -72,6 +74,7 @@ class EpochPlanner {
   const ReportTable& reports_;
   const FailureArbiter& arbiter_;
   BootRegistry& boots_;
+  const WaitingGroupTable& waiting_groups_;
   NodePolicy node_policy_;
   WitnessPolicy witness_policy_;
   SplitPolicy split_policy_{options_, clock_, reports_};

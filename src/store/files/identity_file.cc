@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/random.h"
 #include "base/status.h"
+#include "base/store_id.h"
 #include "store/index/sealed_block.h"
 
 namespace kaskade {
@@ -172,7 +173,7 @@ Status IdentityFile::RenewBootNonce() {
 
 Status IdentityFile::RenewStoreId() {
   const std::lock_guard lock(mutex_);
-  record_.store_id = GenerateRandomId();
+  record_.store_id = MakeRenewedStoreId(record_.store_id, GenerateRandomInteger());
   return WriteRecord();
 }
 
