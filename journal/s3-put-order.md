@@ -3,6 +3,8 @@
 ffmpeg rewrites an HLS playlist after each segment, each time on a new connection, and waits for no response. With 8 ms
 syncs, 13 of 26 playlists ended stale. That is linearizable, since the puts overlap, and useless.
 
+The order by the last byte, described here, has since been [replaced by that of the first](bugs/last-playlist-is-lost.md).
+
 ## What "earlier" means
 
 Two connections land on two threads, and a put reads its body only after the lookup of its bucket. So the order in which

@@ -21,8 +21,6 @@ using NameLists = std::array<std::string_view, 4>;
 
 struct Operation {
   bool IsWrite() const { return method != "GET" && method != "HEAD"; }
-  // Whether it needs every group. ListBuckets does not, so it must not wait for the memory of those that do.
-  bool IsListing() const { return name.starts_with("List") && resource != Resource::kService; }
 
   std::string_view name;
   std::string_view method;

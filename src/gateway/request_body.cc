@@ -1,6 +1,7 @@
 #include "gateway/request_body.h"
 
 #include "base/base64.h"
+#include "gateway/http/http_parser.h"
 #include "gateway/runtime/memory_budget.h"
 #include "gateway/runtime/request_scope.h"
 #include "gateway/s3_error.h"
@@ -99,13 +100,35 @@ RequestBody::RequestBody(const S3Request& request, Authentication authentication
   }
 }
 
+Task<> RequestBody::Prefetch(Executor& executor, size_t (*get_memory_size)(std::optional<uint64_t>)) {
+  RequestScope* scope = co_await CurrentScope();
+  MemoryReservation prefix_memory = scope != nullptr ? scope->GetMemory().CreateSibling() : MemoryReservation();
+  co_await prefix_memory.Reserve(MemoryClass::kBodyPrefix, kMaxBodyPrefixSize + kMaxHeaderSize, executor);
+  while (!has_ended_ && prefix_.size() <= kMaxBodyPrefixSize) prefix_ += co_await Receive(std::span<char>());
+  prefix_.shrink_to_fit();
+  prefix_memory.Shrink(prefix_.size() + 1);
+  has_unread_prefix_ = !prefix_.empty();
+  if (has_ended_) size_ = prefix_.size();
+  co_await ReserveMemory(executor, get_memory_size(size_));
+}
+
 Task<std::string_view> RequestBody::ReadInto(std::span<char> output) {
+  if (std::exchange(has_unread_prefix_, false)) return ReadPrefix();
+  std::string().swap(prefix_);
+  return Receive(output);
+}
+
+Task<std::string_view> RequestBody::ReadPrefix() { co_return prefix_; }
+
+Task<std::string_view> RequestBody::Receive(std::span<char> output) {
+  if (has_ended_) co_return std::string_view();
   if (decoder_) output = {};  // It would also get the framing.
   std::string_view data;
   while (data.empty()) {
     if (undecoded_.empty()) undecoded_ = co_await http_body_.ReadInto(output);
     if (undecoded_.empty()) {
       VerifyEnd();
+      has_ended_ = true;
       break;
     }
     data = decoder_ ? decoder_->Decode(undecoded_) : std::exchange(undecoded_, std::string_view());

@@ -34,6 +34,10 @@ class RequestBody final : public ByteSource {
   Task<std::string_view> ReadInto(std::span<char> output) override;
   TimePoint GetArrivalTime() const override { return http_body_.GetArrivalTime(); }
 
+  // For a body of unknown size, before its first Read. Buffers its start, so that GetSize knows the size of a small
+  // one, and then reserves `get_memory_size(GetSize())` for the request.
+  Task<> Prefetch(Executor& executor, size_t (*get_memory_size)(std::optional<uint64_t>));
+
   // Returns the stated size, which a request with Transfer-Encoding may lack.
   std::optional<uint64_t> GetSize() const { return size_; }
   // Returns the algorithm with which the `content` of VerifyContent must be computed.
@@ -54,6 +58,8 @@ class RequestBody final : public ByteSource {
   Task<std::string> ReadDocument(Executor& executor);
 
  private:
+  Task<std::string_view> Receive(std::span<char> output);
+  Task<std::string_view> ReadPrefix();
   void VerifyEnd();
 
   ByteSource& http_body_;
@@ -65,6 +71,9 @@ class RequestBody final : public ByteSource {
   std::optional<Hasher> sha256_;
   std::optional<std::string> expected_md5_;
   StatedChecksum checksum_;
+  std::string prefix_;
+  bool has_unread_prefix_ = false;
+  bool has_ended_ = false;
   bool has_trailer_ = false;
 };
 

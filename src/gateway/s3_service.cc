@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "gateway/http/date.h"
 #include "gateway/operations.h"
+#include "gateway/request_memory.h"
 #include "gateway/runtime/request_scope.h"
 #include "gateway/unsupported_operations.h"
 #include "gateway/xml.h"
@@ -17,13 +18,13 @@ namespace {
 // Only for the metrics and the access log, as in nginx: the request was cancelled because its client had closed the
 // connection.
 constexpr int kClientClosedStatus = 499;
-// A page of 1,000 long keys with metadata, as native objects and as XML.
-constexpr size_t kListingMemorySize = size_t{4} << 20;
+// A message may quote a body of 4 MiB, and its response has no reservation.
+constexpr size_t kMaxErrorMessageSize = 2048;
 
 // Only a handler that has neither read the request's body nor written anything throws ObjectReplacedError.
 Task<HttpResponse> RunHandler(const Operation& operation, Context& context) {
-  if (operation.IsListing())
-    co_await ReserveMemory(context.storage.GetExecutor(), MemoryClass::kListing, kListingMemorySize);
+  const RequestMemory memory = EstimateRequestMemory(operation, context.body.GetSize());
+  if (memory.size != 0) co_await ReserveMemory(context.storage.GetExecutor(), memory.memory_class, memory.size);
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     try {
       co_return co_await operation.handler(context);
@@ -40,10 +41,15 @@ bool IsAnonymous(const Operation& operation, const S3Request& request) {
          (operation.access == Access::kReadableObject && !HasSignature(request) && !FindUnsupportedOperation(request));
 }
 
+// A message may quote the request, and neither XML nor the log can hold arbitrary bytes.
+std::string FormatErrorMessage(const S3Error& error) {
+  const std::string_view message = error.what();
+  return EscapeText(message.substr(0, kMaxErrorMessageSize)) + (message.size() > kMaxErrorMessageSize ? "..." : "");
+}
+
 HttpResponse MakeErrorResponse(const S3Error& error, std::string_view request_id) {
   XmlWriter xml("Error");
-  // A message may quote the request, and XML cannot hold arbitrary bytes.
-  xml.Add("Code", error.code().name).Add("Message", EscapeText(error.what())).Add("RequestId", request_id);
+  xml.Add("Code", error.code().name).Add("Message", FormatErrorMessage(error)).Add("RequestId", request_id);
   const auto* range_error = dynamic_cast<const InvalidRangeError*>(&error);
   if (range_error != nullptr) xml.AddNumber("ActualObjectSize", range_error->GetObjectSize());
   HttpResponse response = xml.Finish();
@@ -99,7 +105,13 @@ Task<HttpResponse> S3Service::HandleS3Request(const HttpRequest& http, ByteSourc
     // The query is left out: that of a presigned URL is a credential.
     std::string_view target = http.target;
     spdlog::log(is_failure ? spdlog::level::warn : spdlog::level::debug, "{} {}: {}: {}", record.operation,
-                EscapeText(TakeToken(target, '?')), error.code().name, EscapeText(error.what()));
+                EscapeText(TakeToken(target, '?')), error.code().name, FormatErrorMessage(error));
+  }
+  // A refusal costs about as much as a request, and may have preceded its turn. One with a body takes that as it reads.
+  if (scope != nullptr && !record.error_code.empty() &&
+      (scope->GetTenant() == nullptr || http.method == "PUT" || http.method == "POST")) {
+    if (scope->GetTenant() == nullptr) scope->SetTenant(fair_queue_.RecordRequest(record.access_key, record.start.now));
+    co_await FairTurn(FlowKind::kRequest, FairQueue::kRequestCost);
   }
   // An unsigned request without Origin still needs Vary, since its response can be cached for others.
   if (request && http.method != "OPTIONS" && (record.access_key.empty() || FindField(http.headers, "origin"))) {
@@ -157,6 +169,9 @@ Task<HttpResponse> S3Service::RunRequest(RequestRecord& record, ByteSource& http
                   credential.get(),
                   operation->IsWrite() ? nullptr : shared_.cache.get()};
   HttpResponse response = co_await RunHandler(*operation, context);
+  // A client may take long to read the response, which is all that remains.
+  if (scope != nullptr && operation->method == "GET" && !response.stream)
+    scope->GetMemory().Shrink(response.body.capacity());
   record.deleted_keys = std::move(context.deleted_keys);
   co_return response;
 }

@@ -104,3 +104,15 @@ def test_paused_reader_keeps_its_version_through_replacement_and_eviction(s3, bu
         assert read_metric("evicted_bytes_total") > 0
         assert read_metric("used_bytes") <= 32 * MIB
         assert response.read() == data
+
+
+def test_scan_by_part_number_does_not_enter(s3, bucket, gateway):
+    endpoint, read_metric = gateway
+    parts = [generate_bytes(5 * MIB, seed) for seed in range(3)]
+    s3.complete_multipart_upload(**start_upload(s3, bucket, "movie", parts)[1])
+    for number, part in enumerate(parts, 1):
+        assert endpoint.send_signed("GET", f"/{bucket}/movie?partNumber={number}", {}) == (206, part)
+    assert read_metric("loaded_bytes_total") == 0
+    for _ in range(2):
+        assert endpoint.send_signed("GET", f"/{bucket}/movie?partNumber=2", {}) == (206, parts[1])
+    assert read_metric("loaded_bytes_total") == len(parts[1])

@@ -1,6 +1,7 @@
-"""Overlapping puts of one key through one gateway take effect in the order in which their bodies ended."""
+"""Overlapping puts of one key through one gateway take effect in the order in which their requests began to arrive."""
 
 import contextlib
+import socket
 import ssl
 import subprocess
 
@@ -17,7 +18,7 @@ def s3_cluster(start_module_cluster):
 
 
 @pytest.mark.parametrize("has_tls", [False, True])
-def test_put_whose_body_ends_last_wins(s3_cluster, s3, bucket, tmp_path, has_tls):
+def test_put_that_begins_last_wins(s3_cluster, s3, bucket, tmp_path, has_tls):
     certificate, key = create_certificate(s3_cluster, tmp_path)
     options = ["--tls-certificate", certificate, "--tls-key", key] if has_tls else []
     context, target = ssl.create_default_context(cafile=certificate), f"/{bucket}/playlist"
@@ -27,16 +28,19 @@ def test_put_whose_body_ends_last_wins(s3_cluster, s3, bucket, tmp_path, has_tls
         for round_index in range(20):
             with contextlib.ExitStack() as stack:
                 connections = [stack.enter_context(gateway.connect()) for _ in range(8)]
+                for connection in connections:  # Otherwise a header waits until the handshake is acknowledged.
+                    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 if has_tls:
                     connections = [stack.enter_context(context.wrap_socket(connection, server_hostname=host))
                                    for connection in connections]
-                for connection in connections:
+                for connection in reversed(connections):
                     connection.sendall(format_header("PUT", target, headers))
+                for connection in connections:
                     assert connection.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
-                for index, connection in enumerate(reversed(connections)):
+                for index, connection in enumerate(connections):
                     connection.sendall(b"%02d-%d" % (round_index, index))
                 assert {connection.recv(12) for connection in connections} == {b"HTTP/1.1 200"}
-            assert s3.get_object(Bucket=bucket, Key="playlist")["Body"].read() == b"%02d-7" % round_index
+            assert s3.get_object(Bucket=bucket, Key="playlist")["Body"].read() == b"%02d-0" % round_index
 
 
 def test_put_whose_commit_fails_overtakes_nothing(start_cluster):

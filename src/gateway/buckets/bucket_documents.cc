@@ -48,6 +48,7 @@ struct Replies {
   size_t trusted_count = 0;
   bool has_different_revisions = false;
   Revision newest;
+  bool has_dropped_text = false;  // Of `newest`, which a quorum has.
   uint64_t highest_claim = 0;
 };
 
@@ -99,7 +100,10 @@ Task<> ReadReplica(Replicas replicas, size_t replica, ReadPurpose purpose, std::
   if (KASKADE_PLANTED_BUG("s3_rolled_back_document_is_trusted")) is_trusted = true;
   if (replies->reply_count++ != 0 && record != replies->newest.record) replies->has_different_revisions = true;
   if (is_trusted) ++replies->trusted_count;
-  if (record > replies->newest.record) replies->newest = {record, std::move(text)};
+  if (record > replies->newest.record) {
+    replies->newest = {record, std::move(text)};
+    replies->has_dropped_text = false;
+  }
 }
 
 // Returns once the replies have a quorum. Without one, a write needs them all, since it must exceed every sequence.
@@ -168,7 +172,10 @@ Task<> RepairAfterRead(Replicas replicas, TaskGroup reads, std::shared_ptr<Repli
   if (!first_replies->NeedsRepair()) co_return;
   try {
     Replies replies = co_await ReadBeforeWrite(replicas, ReadPurpose::kRepair);
-    if (first_replies->newest.record > replies.newest.record) replies.newest = first_replies->newest;
+    if (first_replies->newest.record > replies.newest.record) {
+      if (first_replies->has_dropped_text) co_return;
+      replies.newest = first_replies->newest;
+    }
     if (replies.HasQuorum()) co_await WriteQuorum(replicas, std::move(replies), 0);
   } catch (const S3Error& error) {
     spdlog::debug("left the replicas of a document to the next read: {}", EscapeText(error.what()));
@@ -185,6 +192,11 @@ Task<std::string> BucketDocument::Read() {
   is_suspended_ = !replies->HasQuorum() && !replies->newest.text.empty();
   if (!replies->HasQuorum()) co_return std::string();
   std::string text(replies->newest.text.view());
+  // The read of an unavailable replica keeps `replies` long after the request has released its memory.
+  if (!replies->NeedsRepair()) {
+    replies->newest.text = Bytes();
+    replies->has_dropped_text = true;
+  }
   TaskGroup(storage_).Start(RepairAfterRead(replicas, reads, replies));
   co_return text;
 }

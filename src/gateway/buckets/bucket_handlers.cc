@@ -43,6 +43,22 @@ void ValidateVersioningConfiguration(std::string_view document) {
   if (!is_enabled) throw S3Error(kMalformedXml, "<VersioningConfiguration> needs the element <Status>.");
 }
 
+// Fits the request's reservation, which is an estimate, to the number of buckets.
+Task<std::set<std::string>> ListNamesWithinBudget(Context& context) {
+  std::set<std::string> names = co_await context.buckets.ListNames();
+  RequestScope* scope = co_await CurrentScope();
+  if (scope == nullptr) co_return names;
+  Executor& executor = context.storage.GetExecutor();
+  const size_t memory_size = (names.size() + kLookupBatchSize) * kBucketEntryMemorySize;
+  if (!scope->GetMemory().TryReserve(MemoryClass::kBucketMetadata, memory_size, executor.ReadClock().now)) {
+    names.clear();
+    co_await ReserveMemory(executor, MemoryClass::kBucketMetadata, memory_size);
+    names = co_await context.buckets.ListNames();
+  }
+  scope->GetMemory().Shrink(memory_size);
+  co_return names;
+}
+
 }  // namespace
 
 Task<HttpResponse> HandleListBuckets(Context& context) {
@@ -54,10 +70,7 @@ Task<HttpResponse> HandleListBuckets(Context& context) {
   if (max_count < 1 || max_count > kMaxBucketPageSize) {
     throw S3Error(kInvalidArgument, "max-buckets must be 1 to {}.", kMaxBucketPageSize);
   }
-  const std::set<std::string> all_names = co_await context.buckets.ListNames();
-  const size_t memory_size = all_names.size() * kBucketEntryMemorySize;
-  const auto memory_class = memory_size <= kMaxSmallReservation ? MemoryClass::kSmall : MemoryClass::kBucketListing;
-  co_await ReserveMemory(context.storage.GetExecutor(), memory_class, memory_size);
+  const std::set<std::string> all_names = co_await ListNamesWithinBudget(context);
   std::vector<std::string> names;
   std::ranges::copy_if(all_names, std::back_inserter(names), [&](const std::string& name) {
     return name > marker && name.starts_with(prefix) && context.credential->OverlapsBucket(name);

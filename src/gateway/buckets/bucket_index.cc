@@ -52,31 +52,49 @@ Task<> BucketIndex::MergeReplica(size_t replica, std::shared_ptr<ReadResult> res
 
 Task<> BucketIndex::Update(Change change) {
   const auto shared_change = std::make_shared<const Change>(std::move(change));
-  const uint64_t number = change_count_++;
-  running_changes_[number] = shared_change;
   TaskGroup updates(storage_);
-  for (size_t replica = 0; replica < kReplicaCount; ++replica) updates.Start(UpdateReplica(replica, shared_change));
-  try {
-    co_await updates.WaitForSuccesses(kWriteQuorum);
-  } catch (...) {
-    running_changes_.erase(number);
-    throw;
-  }
-  running_changes_.erase(number);
+  for (size_t replica = 0; replica < kReplicaCount; ++replica) updates.Start(QueueChange(replica, shared_change));
+  co_await updates.WaitForSuccesses(kWriteQuorum);
 }
 
-Task<> BucketIndex::UpdateReplica(size_t replica, std::shared_ptr<const Change> change) {
+Task<> BucketIndex::QueueChange(size_t replica, std::shared_ptr<const Change> change) {
+  UpdateQueue& queue = update_queues_.at(replica);
+  if (!queue.next_round) queue.next_round = std::make_shared<UpdateRound>(storage_.GetExecutor());
+  const std::shared_ptr<UpdateRound> round = queue.next_round;
+  ApplyChange(*change, round->change.added);
+  for (const BucketIdentity& bucket : change->added.buckets) round->change.removed.erase(bucket);
+  round->change.removed.insert(change->removed.begin(), change->removed.end());
+  if (!std::exchange(queue.is_running, true)) StartDetached(RunUpdateRounds(replica));
+  while (!round->has_ended) co_await round->waiters.Wait();
+  if (round->failure) std::rethrow_exception(round->failure);
+}
+
+Task<> BucketIndex::RunUpdateRounds(size_t replica) {
+  UpdateQueue& queue = update_queues_.at(replica);
+  while (queue.next_round) {
+    const std::shared_ptr<UpdateRound> round = std::exchange(queue.next_round, nullptr);
+    try {
+      co_await UpdateReplica(replica, round->change);
+    } catch (...) {
+      round->failure = std::current_exception();
+    }
+    round->has_ended = true;
+    round->waiters.NotifyAll();
+  }
+  queue.is_running = false;
+}
+
+Task<> BucketIndex::UpdateReplica(size_t replica, const Change& change) {
   for (int attempt = 0; attempt < kMaxUpdateAttempts; ++attempt) {
     const std::optional<Object> object = co_await storage_.Get(GetReplicaKey(replica));
     const Contents stored = DecodeReplica(object);
     Contents contents = stored;
-    ApplyChange(*change, contents);
+    ApplyChange(change, contents);
     // A replica that is older than a loss in its group is trusted again once it has been completed anew.
     const KeyLocation location = co_await storage_.Locate(GetReplicaKey(replica));
     const bool is_suspect = object && object->info.version.term < location.lineage;
-    if (is_suspect) contents.complete = change->added.complete;
+    if (is_suspect) contents.complete = change.added.complete;
     if (contents == stored && !is_suspect) co_return;
-    for (const auto& item : running_changes_) ApplyChange(*item.second, contents);
     const BucketIndexRecord record{contents.complete, {contents.buckets.begin(), contents.buckets.end()}};
     const Condition condition = RequireVersion(object ? std::optional(object->info.version) : std::nullopt);
     const std::optional<Version> version =

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <map>
+#include <array>
+#include <exception>
 #include <memory>
 #include <set>
 
 #include "gateway/layout.h"
-#include "gateway/runtime/request_scope.h"
+#include "gateway/runtime/wait_list.h"
 #include "gateway/storage.h"
 
 namespace kaskade::gateway {
@@ -43,13 +44,29 @@ class BucketIndex {
     size_t trusted_count = 0;  // Of the replicas that are complete and have not lost an update since.
   };
 
+  // The changes that one update of a replica applies.
+  struct UpdateRound {
+    explicit UpdateRound(Executor& executor) : waiters(executor) {}
+
+    Change change;
+    WaitList waiters;
+    std::exception_ptr failure;
+    bool has_ended = false;
+  };
+
+  // An update holds several copies of the index, so one runs at a time, and the next takes all changes that wait.
+  struct UpdateQueue {
+    std::shared_ptr<UpdateRound> next_round;
+    bool is_running = false;
+  };
+
   Task<> MergeReplica(size_t replica, std::shared_ptr<ReadResult> result);
-  Task<> UpdateReplica(size_t replica, std::shared_ptr<const Change> change);
+  Task<> QueueChange(size_t replica, std::shared_ptr<const Change> change);
+  Task<> RunUpdateRounds(size_t replica);
+  Task<> UpdateReplica(size_t replica, const Change& change);
 
   Storage& storage_;
-  // Each write of a replica includes all of these, so concurrent updates on one thread take two rounds in all.
-  std::map<uint64_t, std::shared_ptr<const Change>> running_changes_;
-  uint64_t change_count_ = 0;
+  std::array<UpdateQueue, kReplicaCount> update_queues_;
 };
 
 }  // namespace kaskade::gateway

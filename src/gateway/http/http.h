@@ -41,9 +41,12 @@ class ByteSource {
   virtual Task<std::string_view> ReadPreamble() { return Read(); }
   // Whether the bytes of the last Read are from AllocateSealedBytes.
   virtual bool IsSealed() const { return false; }
-  // Returns when the last bytes that were read reached this machine, if they came from a connection.
+  // Returns when the first byte of the request with this body reached this machine, if it came from a connection.
   virtual TimePoint GetArrivalTime() const { return {}; }
 };
+
+// A connection reads this much of a chunked body through the buffer that it has anyway.
+inline constexpr size_t kMaxBodyPrefixSize = size_t{128} * 1024;
 
 // Returns the size of the buffer through which a connection reads a body of `size` bytes, which is unset if it is
 // unknown. Whoever reads the body reserves that memory.

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/clock.h"
+#include "gateway/http/arrival_clock.h"
 #include "gateway/http/http_parser.h"
 #include "gateway/http/http_server.h"
 #include "gateway/http/request_watchdog.h"
@@ -62,13 +63,15 @@ class HttpConnection final : public ByteSource {
   static size_t GetMemorySize(bool has_tls) { return size_t{has_tls ? 88U : 24U} * 1024; }
 
   // `memory` holds GetMemorySize.
-  HttpConnection(HttpWorker& worker, FileDescriptor socket, const TlsContext& tls_context, MemoryReservation& memory)
+  HttpConnection(HttpWorker& worker, FileDescriptor socket, const TlsContext& tls_context, MemoryReservation& memory,
+                 ArrivalClock arrival_clock)
       : worker_(worker),
         memory_(memory),
         has_tls_(tls_context != nullptr),
         client_address_(DescribeRemoteAddress(socket.get())),
         stream_(worker.executor, std::move(socket), tls_context),
-        stall_timeout_(worker.options.stall_timeout) {
+        stall_timeout_(worker.options.stall_timeout),
+        arrival_clock_(arrival_clock) {
     ResizeBuffer(kSmallBufferSize);
     worker_.connections.insert(this);
   }
@@ -94,7 +97,7 @@ class HttpConnection final : public ByteSource {
   Task<std::string_view> Read() override { return ReadBody(/*is_preamble=*/false); }
   Task<std::string_view> ReadInto(std::span<char> output) override { return ReadBody(/*is_preamble=*/false, output); }
   Task<std::string_view> ReadPreamble() override { return ReadBody(/*is_preamble=*/true); }
-  TimePoint GetArrivalTime() const override { return stream_.GetArrivalTime(); }
+  TimePoint GetArrivalTime() const override { return arrival_time_; }
 
   void CheckTimeout() {
     if (watchdog_ && !stream_.IsWaitingForPeer()) {
@@ -128,7 +131,9 @@ class HttpConnection final : public ByteSource {
       expects_continue_ = request.expects_continue;
       needs_client_ = !request.chunked || expects_continue_;
       // Such a client may have sent its previous request on another connection, without waiting for the response.
-      if (std::exchange(is_first_request_, false) && !needs_client_) is_overtaking_possible_ = true;
+      is_overtaking_possible_ = std::exchange(is_first_request_, false) && !needs_client_;
+      if (request.method == "PUT" || request.method == "POST") arrival_time_ = ComputeArrivalTime();
+      received_body_size_ = 0;
       response = co_await worker_.handler->HandleRequest(request, *this);
       keep_alive = parser_->IsDone() && !expects_continue_ && parser_->IsKeepAlive() &&
                    worker_.stop_deadline == kNever && watchdog_->HasConnectionSlot();
@@ -144,6 +149,13 @@ class HttpConnection final : public ByteSource {
     co_return keep_alive;
   }
 
+  // The kernel gives unread bytes the timestamp of the latest one that has joined them. A client that does not wait for
+  // responses can still be sending one body while it begins the next request, but it opens its connections in order.
+  TimePoint ComputeArrivalTime() {
+    if (is_overtaking_possible_) return arrival_clock_.GetCreationTime();
+    return request_timestamp_ ? arrival_clock_.ConvertTimestamp(*request_timestamp_) : std::chrono::steady_clock::now();
+  }
+
   // Returns false if the connection ended, or stayed idle for too long.
   Task<bool> ReceiveHeader() {
     bool received = true;
@@ -156,6 +168,7 @@ class HttpConnection final : public ByteSource {
     }
     idle_ = false;
     if (!received) co_return false;
+    request_timestamp_ = stream_.GetReceiveTimestamp();
     SetTimeout(stall_timeout_);
     while (received && !parser_->ParseHeader(input_)) {
       if (input_.size() == buffer_size_) GrowHeaderBuffer();
@@ -171,13 +184,15 @@ class HttpConnection final : public ByteSource {
     if (std::exchange(expects_continue_, false)) co_await Send("HTTP/1.1 100 Continue\r\n\r\n", "");
     while (!parser_->IsDone()) {
       const std::string_view data = parser_->ParseBody(input_);
+      received_body_size_ += data.size();
       if (!data.empty()) co_return data;
       if (parser_->IsDone()) break;
       // The parser takes all of `output` at once, so `input_` does not refer to it after this call.
       const size_t max_size = GetBodyBufferSize(parser_->GetRequest().content_length);
       output = output.first(std::min({output.size(), max_size, parser_->GetRemainingBodySize()}));
       if (!is_preamble) {
-        if (output.empty()) ResizeBuffer(std::max(buffer_size_, max_size));
+        const bool is_prefix = parser_->GetRequest().chunked && received_body_size_ <= kMaxBodyPrefixSize;
+        if (output.empty() && !is_prefix) ResizeBuffer(std::max(buffer_size_, max_size));
         SetTimeout(stall_timeout_);
       }
       const bool received = co_await Receive(output);
@@ -289,6 +304,10 @@ class HttpConnection final : public ByteSource {
   const std::string client_address_;
   SocketStream stream_;
   const Duration stall_timeout_;
+  ArrivalClock arrival_clock_;
+  std::optional<Duration> request_timestamp_;  // Of the first bytes of the current request.
+  TimePoint arrival_time_;
+  uint64_t received_body_size_ = 0;
   std::unique_ptr<char[]> buffer_;
   size_t buffer_size_ = 0;
   std::string_view input_;  // The bytes in `buffer_` that are not parsed yet.

@@ -62,9 +62,12 @@ class LoopHttpServer final : public HttpServer {
   void Accept(FileDescriptor socket) {
     const size_t active_count = counts_.GetActiveCount();
     auto memory = std::make_unique<MemoryReservation>(&budget_);
-    // The other descriptors are for the connections to the nodes.
-    if (active_count >= 2 * options_.max_connections || counts_.open_count >= GetDescriptorLimit() / 2 ||
-        !memory->TryReserve(MemoryClass::kConnection, HttpConnection::GetMemorySize(tls_context_ != nullptr), {})) {
+    const size_t memory_size = HttpConnection::GetMemorySize(tls_context_ != nullptr);
+    const size_t max_count = GetDescriptorLimit() / 2;  // The other descriptors are for the connections to the nodes.
+    counts_.capacity =
+        std::min(max_count, counts_.open_count + (budget_.GetFreeSize(MemoryClass::kConnection) / memory_size));
+    if (active_count >= 2 * options_.max_connections || counts_.open_count >= max_count ||
+        !memory->TryReserve(MemoryClass::kConnection, memory_size, {})) {
       ++counts_.dropped_count;
       return;
     }
@@ -78,9 +81,10 @@ class LoopHttpServer final : public HttpServer {
 
   Task<> ServeConnection(HttpWorker& worker, FileDescriptor socket, TlsContext tls_context,
                          std::unique_ptr<MemoryReservation> memory, bool overloaded) {
+    const ArrivalClock arrival_clock;  // On the accepting thread, so that its times have the order of the connections.
     co_await SwitchExecutor(worker.executor);
     try {
-      HttpConnection connection(worker, std::move(socket), tls_context, *memory);
+      HttpConnection connection(worker, std::move(socket), tls_context, *memory, arrival_clock);
       co_await connection.Serve(overloaded);
     } catch (const std::exception& error) {
       // During a response, the client sees fewer bytes than Content-Length.

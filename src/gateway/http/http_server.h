@@ -48,6 +48,10 @@ struct ConnectionCounts {
     return std::max<size_t>(open_count, waiting) - waiting;
   }
 
+  // Whether waiting requests must close their connections to leave room for new ones.
+  bool HasExcessWaiters() const { return open_count > capacity - (capacity / 8) && waiting_count > capacity / 2; }
+
+  std::atomic<size_t> capacity = SIZE_MAX;  // What the memory budget and the descriptors allowed at the latest accept.
   std::atomic<size_t> open_count = 0;
   std::atomic<size_t> waiting_count = 0;    // The open connections that do not count toward `max_connections`.
   std::atomic<uint64_t> dropped_count = 0;  // Closed at once, without a response.

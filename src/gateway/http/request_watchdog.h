@@ -26,7 +26,10 @@ class RequestWatchdog {
         counts_(counts),
         scope_(std::make_shared<RequestScope>(&budget)),
         transfer_time_(now),
-        progress_time_(now) {}
+        progress_time_(now) {
+    if (counts_.open_count > std::min<size_t>(options_.max_connections, counts_.capacity) / 2)
+      scope_->SetConnectionsScarce();
+  }
   RequestWatchdog(const RequestWatchdog&) = delete;
   RequestWatchdog& operator=(const RequestWatchdog&) = delete;
   ~RequestWatchdog() {
@@ -61,17 +64,23 @@ class RequestWatchdog {
         scope_->GetMemory().IsScarceAndOvertaken(progress_time_ + kOvertakeMargin, now - kOvertakeMargin)) {
       return scope_->Cancel("requests for available groups need its memory");
     }
-    if (now < progress_time_ + kWaitThreshold || is_waiting_) return;
-    is_waiting_ = has_waited_ = true;
-    if (++counts_.waiting_count > options_.max_connections) {
+    if (now < progress_time_ + kWaitThreshold) return;
+    has_waited_ = true;
+    const bool exceeds_limit = !std::exchange(is_waiting_, true) && ++counts_.waiting_count > options_.max_connections;
+    if (scope_->HasPriority()) return;
+    if (exceeds_limit) {
       scope_->Cancel(fmt::format("{} other requests are waiting for the cluster", options_.max_connections));
+    } else if (counts_.HasExcessWaiters()) {
+      must_close_ = true;
+      EndWait();
+      scope_->Cancel("requests for available groups need its connection");
     }
   }
 
   // Returns false if the request gave up the slot of its connection, and none is free.
   bool HasConnectionSlot() {
     EndWait();
-    return !has_waited_ || counts_.GetActiveCount() <= options_.max_connections;
+    return !must_close_ && (!has_waited_ || counts_.GetActiveCount() <= options_.max_connections);
   }
 
  private:
@@ -88,6 +97,7 @@ class RequestWatchdog {
   TimePoint served_time_ = TimePoint::min();
   bool is_waiting_ = false;
   bool has_waited_ = false;
+  bool must_close_ = false;
 };
 
 }  // namespace kaskade::gateway

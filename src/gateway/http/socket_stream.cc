@@ -8,12 +8,24 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <cstring>
 
 #include "base/check.h"
 #include "base/status.h"
 #include "net/socket.h"
 
 namespace kaskade::gateway {
+namespace {
+
+std::optional<Duration> FindReceiveTimestamp(const msghdr& message) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&message);
+  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
+  timespec timestamp{};
+  std::memcpy(&timestamp, CMSG_DATA(control), sizeof(timestamp));
+  return (timestamp.tv_sec * 1s) + (timestamp.tv_nsec * 1ns);
+}
+
+}  // namespace
 
 Result<TlsContext> CreateTlsContext(const std::string& certificate_file, const std::string& private_key_file) {
   TlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
@@ -106,7 +118,7 @@ ssize_t SocketStream::Receive(std::span<char> buffer) {
   TimestampBuffer timestamp;
   msghdr message{.msg_iov = &piece, .msg_iovlen = 1, .msg_control = &timestamp, .msg_controllen = sizeof(timestamp)};
   const ssize_t size = ::recvmsg(socket_.get(), &message, 0);
-  if (size > 0) arrival_time_ = kaskade::GetArrivalTime(message, ReadSystemClock());
+  if (size > 0) receive_timestamp_ = FindReceiveTimestamp(message);
   return size;
 }
 

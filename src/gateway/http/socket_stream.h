@@ -3,6 +3,7 @@
 #include <openssl/types.h>
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -33,8 +34,8 @@ class SocketStream final : private DescriptorHandler {
   // With `page_sender`, `second` must be sealed memory.
   Task<size_t> Write(std::string_view first, std::string_view second, PageSender* page_sender);
 
-  // Returns when the kernel received the last bytes that were read. A step of the wall clock distorts it.
-  TimePoint GetArrivalTime() const { return arrival_time_; }
+  // Returns the wall-clock time at which the kernel received the last bytes that were read, if it has recorded that.
+  std::optional<Duration> GetReceiveTimestamp() const { return receive_timestamp_; }
   bool IsWaitingForPeer() const { return static_cast<bool>(waiter_); }
   // Whether the peer has reset the connection or closed its side of it. Input may remain.
   bool HasPeerClosed() const { return peer_closed_; }
@@ -53,7 +54,7 @@ class SocketStream final : private DescriptorHandler {
   };
 
   void HandleEvents(uint32_t events) override;
-  // As recv, but sets `arrival_time_`.
+  // As recv, but sets `receive_timestamp_`.
   ssize_t Receive(std::span<char> buffer);
   // Returns a BIO for the socket, which reads with Receive and sends with `tls_send_flags_`.
   BIO* CreateTlsTransport();
@@ -68,7 +69,7 @@ class SocketStream final : private DescriptorHandler {
   FileDescriptor socket_;
   std::unique_ptr<SSL, void (*)(SSL*)> tls_;
   std::coroutine_handle<> waiter_;
-  TimePoint arrival_time_;
+  std::optional<Duration> receive_timestamp_;
   uint32_t awaited_event_ = 0;
   int tls_send_flags_ = 0;
   bool may_have_input_ = true;

@@ -14,6 +14,8 @@ namespace {
 
 // A part in an unavailable group must not hold up the collection of other objects for long.
 constexpr Duration kDataDeleteTimeout = 5s;
+// An abort reserves memory for this many records of parts.
+constexpr uint32_t kDiscardPageSize = 128;
 constexpr size_t kDeletesPerBatch = 1 + kMaxSideRecordCount;
 
 Batch MakeDeletes(std::span<const ObjectInfo> records) {
@@ -128,13 +130,19 @@ Task<> ExpireUpload(Storage& storage, ObjectInfo open_upload, RulePermission* pe
 Task<> DeleteDiscardedParts(Storage& storage, UploadKeys keys) {
   const std::string prefix =
       KASKADE_PLANTED_BUG("s3_abort_deletes_attempts") ? keys.GetRecordPrefix() : keys.GetPartPrefix();
-  const std::vector<ObjectInfo> parts = co_await storage.ListAll(prefix, keys.hash);
-  co_await DeleteParts(storage, keys, parts);
+  ListOptions options{.prefix = prefix, .limit = kDiscardPageSize, .hash = keys.hash};
+  while (true) {
+    const ListPage page = co_await storage.List(options);
+    const bool is_deleted = co_await DeleteParts(storage, keys, page.objects);
+    if (!is_deleted || !page.truncated || page.objects.empty()) co_return;
+    options.start_after = page.objects.back().key;
+  }
 }
 
-Task<> DeleteParts(Storage& storage, const UploadKeys& keys, std::span<const ObjectInfo> records) {
+Task<bool> DeleteParts(Storage& storage, const UploadKeys& keys, std::span<const ObjectInfo> records) {
   const bool is_data_deleted = co_await DeleteData(storage, keys, records);
   if (is_data_deleted) co_await DeleteRecords(storage, records);
+  co_return is_data_deleted;
 }
 
 }  // namespace kaskade::gateway

@@ -35,6 +35,7 @@ Task<> DeleteDiscardedParts(Storage& storage, UploadKeys keys);
 
 // Deletes the data that `records`, which are at kPartRecordPrefix and of one upload, name, and then the records. They
 // stay if some data cannot be deleted.
-Task<> DeleteParts(Storage& storage, const UploadKeys& keys, std::span<const ObjectInfo> records);
+// Returns false if some may remain.
+Task<bool> DeleteParts(Storage& storage, const UploadKeys& keys, std::span<const ObjectInfo> records);
 
 }  // namespace kaskade::gateway

@@ -21,6 +21,28 @@ Batch RequireOpen(const UploadTarget& upload) { return {{{upload.GetOpenKey(), K
 
 Task<> DeleteKey(Storage& storage, std::string key) { co_await storage.Delete(std::move(key)); }
 
+// Returns the stored parts whose numbers are in `requested`, which is sorted. Its memory is proportional to the
+// request, however many parts the upload has.
+Task<Manifest> ReadRequestedParts(Storage& storage, const UploadKeys& keys, std::span<const RequestedPart> requested) {
+  constexpr size_t kMaxRecordsPerPage = 1000;
+  Manifest parts;
+  ListOptions options{.prefix = keys.GetPartPrefix(), .hash = keys.hash};
+  while (!requested.empty()) {
+    options.start_after = keys.GetPartKey(std::max<uint64_t>(requested.front().number, 1) - 1);
+    options.limit = std::min(requested.size(), kMaxRecordsPerPage);
+    const ListPage page = co_await storage.List(options);
+    for (const ObjectInfo& record : page.objects) {
+      std::optional<PartRecord> part = FindPartRecord(record);
+      if (part && std::ranges::binary_search(requested, part->number, {}, &RequestedPart::number))
+        parts.push_back(*std::move(part));
+    }
+    if (!page.truncated || page.objects.empty()) break;
+    while (!requested.empty() && keys.GetPartKey(requested.front().number) <= page.objects.back().key)
+      requested = requested.subspan(1);
+  }
+  co_return parts;
+}
+
 }  // namespace
 
 Task<std::string> MultipartStore::Create(const ObjectName& name, ObjectRecord object) {
@@ -187,11 +209,7 @@ Task<ListPage> MultipartStore::ListParts(const OpenUpload& upload, uint64_t mark
 }
 
 Task<Manifest> MultipartStore::ReadManifest(const OpenUpload& upload, const CompletionRequest& request) {
-  const std::vector<ObjectInfo> records = co_await storage_.ListAll(upload.keys.GetPartPrefix(), upload.keys.hash);
-  Manifest stored_parts;
-  for (const ObjectInfo& record : records) {
-    if (std::optional<PartRecord> part = FindPartRecord(record)) stored_parts.push_back(*std::move(part));
-  }
+  const Manifest stored_parts = co_await ReadRequestedParts(storage_, upload.keys, request.parts);
   Manifest manifest = request.SelectParts(stored_parts, min_part_size_);
   // A part must be uploaded again if its bytes were lost with their group, or if they were collected before the
   // upload's own group lost its later writes.

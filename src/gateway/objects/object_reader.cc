@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kChunkSize = uint64_t{1} << 20;  // The most that one read of a Download yields.
 constexpr size_t kMemorySizePerPart = 256;
+constexpr size_t kMaxUnreservedManifestSize = 128 * kMemorySizePerPart;
 
 [[noreturn]] void ThrowShortObject() {
   throw S3Error(kInternalError, "The stored object is shorter than its record states.");
@@ -134,6 +135,9 @@ Task<bool> ObjectReader::LoadCachedParts() {
 
 Task<bool> ObjectReader::LoadParts() {
   if (object_.record.part_count == parts_.size()) co_return true;
+  const size_t manifest_size = object_.record.part_count * kMemorySizePerPart;
+  RequestScope* scope = co_await CurrentScope();
+  if (!KeepDownloadIfReserved(scope, manifest_size)) co_await ReserveMemory(storage_.GetExecutor(), manifest_size);
   const std::optional<OpenedDownload> download = std::exchange(download_, std::nullopt);
   if (download && download->first_chunk.size() == download->download->GetInfo().size) {
     parts_ = DecodeManifest(download->first_chunk);
@@ -170,7 +174,9 @@ Task<bool> ObjectReader::SelectRange(ByteRange range, size_t extra_memory_size) 
   }
   if (cache_ != nullptr && !*is_popular_) cache_->payloads.RecordMiss(range.length);
   // Cached bytes count toward the cache's capacity, so their readers leave the budget to other requests.
-  const size_t memory_size = *is_popular_ && manifest_size != 0 ? manifest_size : memory_size_;
+  // After a miss they wait for memory with their manifest, which must therefore be small.
+  const bool may_use_cache_only = *is_popular_ && manifest_size != 0 && manifest_size <= kMaxUnreservedManifestSize;
+  const size_t memory_size = may_use_cache_only ? manifest_size : memory_size_;
   RequestScope* scope = co_await CurrentScope();
   if (!KeepDownloadIfReserved(scope, memory_size)) co_await ReserveMemory(storage_.GetExecutor(), memory_size);
   if (object_.record.part_count != 0) {

@@ -319,7 +319,7 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
   record.content = co_await writer.Receive(source);
   record.headers = std::move(headers);
   if (sequenced_put != nullptr) {
-    const bool has_turn = co_await sequenced_put->WaitForTurn(source.bytes.GetArrivalTime(), bucket.IsVersioned());
+    const bool has_turn = co_await sequenced_put->WaitForTurn(bucket.IsVersioned());
     if (!has_turn) {
       KASKADE_COVER("s3: a put is superseded by a later one");
       co_return WrittenContent{std::move(record.content)};

@@ -1,6 +1,7 @@
 #include "gateway/objects/put_sequencer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/instrumentation.h"
 #include "gateway/s3_error.h"
@@ -15,23 +16,30 @@ Task<> NotifyOnExecutor(Executor& executor, std::shared_ptr<WaitList> waiter) {
 
 }  // namespace
 
-PutSequencer::Put::Put(PutSequencer& sequencer, Executor& executor, const ObjectName& name)
-    : sequencer_(sequencer), executor_(executor) {
+PutSequencer::Put::Put(PutSequencer& sequencer, Executor& executor, const ObjectName& name, TimePoint arrival_time,
+                       RequestScope* scope)
+    : sequencer_(sequencer), executor_(executor), scope_(scope) {
   std::pair key(name.bucket, name.key);
   const std::scoped_lock lock(sequencer_.mutex_);
+  position_ = {arrival_time, ++sequencer_.registration_count_};
   key_ = sequencer_.keys_.try_emplace(std::move(key)).first;
-  entry_ = key_->second.puts.insert(key_->second.puts.end(), this);
-  position_.registration_number = ++sequencer_.registration_count_;
+  KeyState& state = key_->second;
+  const auto is_earlier = [this](const Put* put) { return put->position_ < position_; };
+  SetPriorityOfNewest(state, false);
+  entry_ = state.puts.insert(std::find_if(state.puts.rbegin(), state.puts.rend(), is_earlier).base(), this);
+  SetPriorityOfNewest(state, true);
 }
 
 PutSequencer::Put::~Put() {
   const std::scoped_lock lock(sequencer_.mutex_);
   KeyState& state = key_->second;
+  SetPriorityOfNewest(state, false);
   state.puts.erase(entry_);
+  SetPriorityOfNewest(state, true);
   const bool was_committing = state.committing_put == this;
   if (was_committing) state.committing_put = nullptr;
   // Others may have left the turn to a put that was cancelled before it could take it.
-  if (was_committing || (state.committing_put == nullptr && waiter_ && !IsSuperseded())) {
+  if (was_committing || (state.committing_put == nullptr && waiter_ && !is_superseded_)) {
     for (const Put* put : state.puts) {
       if (put->waiter_) StartDetached(NotifyOnExecutor(put->executor_, put->waiter_));
     }
@@ -39,8 +47,12 @@ PutSequencer::Put::~Put() {
   if (state.puts.empty()) sequencer_.keys_.erase(key_);
 }
 
-Task<bool> PutSequencer::Put::WaitForTurn(TimePoint body_end_time, bool expects_version) {
-  scope_ = co_await CurrentScope();
+void PutSequencer::Put::SetPriorityOfNewest(const KeyState& state, bool has_priority) {
+  if (state.puts.size() > 1 && state.puts.back()->scope_ != nullptr)
+    state.puts.back()->scope_->SetPriority(has_priority);
+}
+
+Task<bool> PutSequencer::Put::WaitForTurn(bool expects_version) {
   // The watchdog takes memory from requests that wait for an outage. A waiting put is in the state of the one ahead.
   const std::function<bool()> is_being_served = [this] {
     const std::scoped_lock lock(sequencer_.mutex_);
@@ -48,28 +60,28 @@ Task<bool> PutSequencer::Put::WaitForTurn(TimePoint body_end_time, bool expects_
     return ahead != nullptr && ahead->scope_ != nullptr && ahead->scope_->WasBeingServed();
   };
   while (true) {
-    if (const std::optional<bool> has_turn = TryTakeTurn(body_end_time, expects_version)) co_return *has_turn;
+    if (const std::optional<bool> has_turn = TryTakeTurn(expects_version)) co_return *has_turn;
     co_await waiter_->Wait(is_being_served);
   }
 }
 
-std::optional<bool> PutSequencer::Put::TryTakeTurn(TimePoint body_end_time, bool expects_version) {
+std::optional<bool> PutSequencer::Put::TryTakeTurn(bool expects_version) {
   const std::scoped_lock lock(sequencer_.mutex_);
-  position_.body_end_time = body_end_time;
-  if (IsSuperseded() && is_superseded_by_version_ && !KASKADE_PLANTED_BUG("s3_version_is_superseded")) {
+  if (must_fail_ && !(is_superseded_ && KASKADE_PLANTED_BUG("s3_version_is_superseded"))) {
     throw S3Error(kSlowDown, "A later put of the key has overtaken this one. Send the request again.");
   }
-  if (IsSuperseded()) return false;
+  if (is_superseded_) return false;
   KeyState& state = key_->second;
   if (std::ranges::none_of(state.puts, [](const Put* put) { return put->waiter_ != nullptr; })) {
     state.commits_earliest_first = expects_version;
   }
   const auto goes_first = [&](const Put* put) {
-    return put->waiter_ && !put->IsSuperseded() &&
-           (state.commits_earliest_first ? put->position_ < position_ : put->position_ > position_);
+    return put->IsQueued() && (state.commits_earliest_first ? put->position_ < position_ : put->position_ > position_);
   };
   if (state.committing_put != nullptr || std::ranges::any_of(state.puts, goes_first)) {
-    if (!waiter_) waiter_ = std::make_shared<WaitList>(executor_);
+    if (waiter_) return std::nullopt;
+    waiter_ = std::make_shared<WaitList>(executor_);
+    if (state.commits_earliest_first && scope_ != nullptr && scope_->AreResourcesScarce()) DropEarlierPuts();
     return std::nullopt;
   }
   state.committing_put = this;
@@ -77,13 +89,26 @@ std::optional<bool> PutSequencer::Put::TryTakeTurn(TimePoint body_end_time, bool
   return true;
 }
 
+void PutSequencer::Put::DropEarlierPuts() {
+  KeyState& state = key_->second;
+  size_t queue_length = 0;
+  for (Put* put : std::ranges::subrange(state.puts.begin(), entry_) | std::views::reverse) {
+    if (!put->IsQueued() || put == state.committing_put || ++queue_length <= kMaxQueueLengthIfScarce) continue;
+    put->must_fail_ = true;
+    StartDetached(NotifyOnExecutor(put->executor_, put->waiter_));
+  }
+}
+
 void PutSequencer::Put::RecordCommit(bool has_version) {
   const std::scoped_lock lock(sequencer_.mutex_);
-  for (Put* put : key_->second.puts) {
-    if (put->position_.registration_number > registration_count_at_commit_) break;
-    put->superseded_before_ = std::max(put->superseded_before_.value_or(position_), position_);
-    put->is_superseded_by_version_ |= has_version;
+  const std::list<Put*>& puts = key_->second.puts;
+  for (Put* put : puts) {
+    if (put == this) break;
+    if (put->position_.registration_number > registration_count_at_commit_) continue;
+    put->is_superseded_ = true;
+    put->must_fail_ |= has_version;
   }
+  if (puts.back() != this && puts.back()->scope_ != nullptr) puts.back()->scope_->RecordProgress();
 }
 
 }  // namespace kaskade::gateway

@@ -13,29 +13,35 @@
 
 namespace kaskade::gateway {
 
-// Makes a gateway's overlapping unconditional puts of one key take effect in the order in which their bodies ended
-// (journal/s3-put-order.md). Thread-safe.
+// Makes a gateway's overlapping unconditional puts of one key take effect in the order in which their requests began
+// to arrive (journal/s3-put-order.md). Thread-safe.
 //
-// One put of a key commits at a time, the latest first. Its success supersedes each put that ended earlier and was
+// One put of a key commits at a time, the latest first. Its success supersedes each put that arrived earlier and was
 // registered before that commit began: those succeed without a write. That is linearizable whatever the times are,
 // since such a put was running during the whole commit, and can count as applied just before it.
 //
 // In a versioned bucket every successful put needs its own version. So there the earliest put commits first, and one
 // that is overtaken nevertheless fails with SlowDown.
+//
+// The newest put of a key is the last to be shed: each commit of an earlier one is progress for it, it has priority
+// while earlier ones exist, and while resources are scarce a queue of versioned puts drops its earliest members.
 class PutSequencer {
  public:
   class Put;
+
+  // While resources are scarce, this many versioned puts may wait ahead of one whose body has been verified.
+  static constexpr size_t kMaxQueueLengthIfScarce = 4;
 
  private:
   struct Position {
     auto operator<=>(const Position&) const = default;
 
-    TimePoint body_end_time;
+    TimePoint arrival_time;
     uint64_t registration_number = 0;
   };
 
   struct KeyState {
-    std::list<Put*> puts;
+    std::list<Put*> puts;  // In the order of their positions.
     const Put* committing_put = nullptr;
     bool commits_earliest_first = false;  // It changes only while no put waits.
   };
@@ -50,30 +56,34 @@ class PutSequencer {
 // Registers a put for its lifetime. Use it on the thread of `executor`.
 class PutSequencer::Put {
  public:
-  Put(PutSequencer& sequencer, Executor& executor, const ObjectName& name);
+  // `scope` may be null, and must outlive the put.
+  Put(PutSequencer& sequencer, Executor& executor, const ObjectName& name, TimePoint arrival_time, RequestScope* scope);
   Put(const Put&) = delete;
   Put& operator=(const Put&) = delete;
   ~Put();
 
   // Yields true when the put must commit, and false if it is superseded. Throws if the task's scope is cancelled, or
-  // if a put with a version has overtaken it.
-  Task<bool> WaitForTurn(TimePoint body_end_time, bool expects_version = false);
+  // if it needs a version and a later put has overtaken it.
+  Task<bool> WaitForTurn(bool expects_version = false);
   // Call after the commit has succeeded.
   void RecordCommit(bool has_version = false);
 
  private:
-  bool IsSuperseded() const { return superseded_before_ && position_ < *superseded_before_; }
   // Returns the result of WaitForTurn, or nothing if the put must wait.
-  std::optional<bool> TryTakeTurn(TimePoint body_end_time, bool expects_version);
+  std::optional<bool> TryTakeTurn(bool expects_version);
+  bool IsQueued() const { return waiter_ && !is_superseded_ && !must_fail_; }
+  void DropEarlierPuts();
+  // Gives the last put of `state` priority if `has_priority` and it is not alone.
+  static void SetPriorityOfNewest(const KeyState& state, bool has_priority);
 
   PutSequencer& sequencer_;
   Executor& executor_;
-  const RequestScope* scope_ = nullptr;
+  RequestScope* const scope_;
   KeyStates::iterator key_;
   std::list<Put*>::iterator entry_;
-  Position position_;  // Its time is valid once the body has ended.
-  std::optional<Position> superseded_before_;
-  bool is_superseded_by_version_ = false;
+  Position position_;
+  bool is_superseded_ = false;
+  bool must_fail_ = false;  // It has been dropped, or superseded by a put with a version.
   uint64_t registration_count_at_commit_ = 0;
   std::shared_ptr<WaitList> waiter_;  // Set if the body has ended, and the put has had to wait.
 };

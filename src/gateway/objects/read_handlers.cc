@@ -11,6 +11,7 @@ namespace {
 // Returns the range to fetch together with the object's record, if it is known before that.
 std::optional<ByteRange> PredictRange(const S3Request& request, const std::optional<RangeHeader>& range) {
   if (request.http.method == "HEAD" || (range && !range->first)) return std::nullopt;
+  if (FindPartNumber(request) > 1U) return std::nullopt;  // Only the manifest has its offset.
   return range ? range->Resolve(ByteRange().length) : ByteRange();
 }
 

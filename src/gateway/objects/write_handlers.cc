@@ -3,17 +3,13 @@
 #include "gateway/handlers.h"
 #include "gateway/http/date.h"
 #include "gateway/objects/copy_source.h"
+#include "gateway/request_memory.h"
 #include "gateway/request_options.h"
 #include "gateway/responses.h"
 #include "gateway/runtime/request_scope.h"
 
 namespace kaskade::gateway {
 namespace {
-
-constexpr size_t kMaxDeletedKeyCount = 1000;
-// The coroutine frames and the native request of one running delete, apart from the copies of its key.
-constexpr size_t kMemorySizePerDelete = 6 << 10;
-constexpr size_t kCopiesPerKey = 8;
 
 WriteCondition ParseDeleteCondition(std::optional<std::string_view> etag, std::optional<std::string_view> size,
                                     std::optional<std::string_view> modified_time) {
@@ -100,10 +96,17 @@ Task<HttpResponse> CopyObject(Context& context, Algorithm algorithm, bool copies
 }
 
 Task<HttpResponse> StoreBody(Context& context, bool is_form) {
-  const ContentSource source = GetBodySource(context);
+  ContentSource source = GetBodySource(context);
   const WriteCondition condition = GetWriteCondition(context.request);
   std::optional<PutSequencer::Put> sequenced_put;
-  if (condition.IsEmpty()) sequenced_put.emplace(*context.put_sequencer, context.storage.GetExecutor(), context.name);
+  Executor& executor = context.storage.GetExecutor();
+  RequestScope* scope = co_await CurrentScope();
+  if (condition.IsEmpty())
+    sequenced_put.emplace(*context.put_sequencer, executor, context.name, context.body.GetArrivalTime(), scope);
+  if (!source.size) {
+    co_await context.body.Prefetch(executor, ContentWriter::GetMemorySize);
+    source.size = context.body.GetSize();
+  }
   const WrittenContent written =
       co_await WriteObject(context.storage, context.buckets, context.name, source, GetStoredHeaders(context.request),
                            condition, sequenced_put ? &*sequenced_put : nullptr);
@@ -173,8 +176,6 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
     throw S3Error(kMalformedXml, "<Delete> must list 1 to {} objects, not {}.", kMaxDeletedKeyCount, objects.size());
   }
 
-  co_await ReserveMemory(context.storage.GetExecutor(),
-                         (kCopiesPerKey * document.size()) + (kMemorySizePerDelete * objects.size()));
   std::vector<std::optional<S3Error>> errors(objects.size());
   std::vector<DeleteResult> results(objects.size());
   RequestScope* scope = co_await CurrentScope();

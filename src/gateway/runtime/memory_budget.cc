@@ -7,8 +7,8 @@
 namespace kaskade::gateway {
 namespace {
 
-// By MemoryClass, in 32nds of the budget. The last is in addition to it.
-constexpr std::array<size_t, 5> kShares = {8, 4, 4, 16, 1};
+// By MemoryClass, in 32nds of the budget. The last three are in addition to it.
+constexpr std::array<size_t, static_cast<size_t>(MemoryClass::kCount)> kShares = {8, 4, 4, 16, 1, 1, 1};
 
 }  // namespace
 
@@ -26,6 +26,12 @@ MemoryBudget::Usage MemoryBudget::GetUsage() const {
     usage.waiter_count += pool.waiter_count;
   }
   return usage;
+}
+
+size_t MemoryBudget::GetFreeSize(MemoryClass memory_class) {
+  const std::lock_guard lock(mutex_);
+  const size_t share = GetShare(memory_class);
+  return share - std::min(share, GetPool(memory_class).reserved_size);
 }
 
 size_t MemoryBudget::GetShare(MemoryClass memory_class) const {
@@ -120,6 +126,16 @@ Task<> MemoryReservation::Reserve(MemoryClass memory_class, size_t size, Executo
   }
   std::tie(class_, size_, start_time_) = std::tuple(memory_class, size, executor.ReadClock().now);
   if (RequestScope* scope = co_await CurrentScope()) scope->RecordProgress();
+}
+
+void MemoryReservation::Shrink(size_t size) {
+  if (size >= size_) return;
+  const std::lock_guard lock(budget_->mutex_);
+  MemoryBudget::Pool& pool = budget_->GetPool(class_);
+  const size_t freed_size = std::exchange(size_, size) - size;
+  pool.tenants[tenant_id_].reserved_size -= freed_size;
+  pool.reserved_size -= freed_size;
+  budget_->GrantWaiters(class_);
 }
 
 void MemoryReservation::Release() {

@@ -16,7 +16,16 @@
 namespace kaskade::gateway {
 
 // Each has its own share of the budget and its own queue, so that none waits behind another.
-enum class MemoryClass : uint8_t { kConnection, kSmall, kListing, kBulk, kBucketListing };
+enum class MemoryClass : uint8_t {
+  kConnection,
+  kSmall,
+  kListing,  // Requests that need every group.
+  kBulk,
+  kBucketMetadata,  // The index of buckets, and the larger documents of a bucket.
+  kPartListing,
+  kBodyPrefix,  // The only class that is held during a wait for another; see RequestBody::Prefetch.
+  kCount,
+};
 
 inline constexpr size_t kMaxSmallReservation = size_t{256} * 1024;
 
@@ -42,6 +51,7 @@ class MemoryBudget {
 
   void SetSize(size_t size);
   Usage GetUsage() const;
+  size_t GetFreeSize(MemoryClass memory_class);
 
  private:
   friend class MemoryReservation;
@@ -78,14 +88,16 @@ class MemoryBudget {
 
   mutable std::mutex mutex_;
   size_t size_;
-  std::array<Pool, 5> pools_;
+  std::array<Pool, static_cast<size_t>(MemoryClass::kCount)> pools_;
 };
 
-// What one connection or request may use. It holds nothing while it waits, so waits cannot deadlock. Not thread-safe.
+// What one connection or request may use. It holds nothing while it waits, so waits cannot deadlock. Its owner must
+// therefore reserve before it reads, and drop what it has read before it waits for more. Not thread-safe.
 class MemoryReservation {
  public:
   // Without `budget`, every call succeeds.
-  explicit MemoryReservation(MemoryBudget* budget = nullptr) : budget_(budget) {}
+  explicit MemoryReservation(MemoryBudget* budget = nullptr, uint64_t tenant_id = 0)
+      : budget_(budget), tenant_id_(tenant_id) {}
   MemoryReservation(const MemoryReservation&) = delete;
   MemoryReservation& operator=(const MemoryReservation&) = delete;
   ~MemoryReservation() { Release(); }
@@ -94,7 +106,11 @@ class MemoryReservation {
   bool TryReserve(MemoryClass memory_class, size_t size, TimePoint now);
   // Like TryReserve, but waits in turn. Throws SlowDown if the task's scope is cancelled first.
   Task<> Reserve(MemoryClass memory_class, size_t size, Executor& executor);
+  // Lowers the reservation to at most `size`. Requires: `size` is not 0.
+  void Shrink(size_t size);
   void Release();
+  // Returns an empty reservation of the same budget and tenant.
+  MemoryReservation CreateSibling() const { return MemoryReservation(budget_, tenant_id_); }
   size_t GetSize() const { return size_; }
 
   // Requires: nothing is reserved.
@@ -107,6 +123,7 @@ class MemoryReservation {
   // request of another queue counts too if others wait for memory and this queue has not moved since `idle_time`.
   bool IsScarceAndOvertaken(TimePoint time, TimePoint idle_time) const;
   bool HasWaiters(MemoryClass memory_class) const;
+  bool IsClassExhausted() const { return size_ != 0 && HasWaiters(class_); }
 
  private:
   class Wait;
@@ -116,7 +133,7 @@ class MemoryReservation {
   size_t size_ = 0;
   TimePoint start_time_;
   RequestQueue queue_;
-  uint64_t tenant_id_ = 0;
+  uint64_t tenant_id_;
   bool has_succeeded_ = false;
 };
 

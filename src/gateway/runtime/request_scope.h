@@ -35,9 +35,18 @@ class RequestScope final : public CancellationScope {
   bool IsDisconnected() const { return is_disconnected_; }
 
   // Records that a chunk of a payload was read from the cluster or written to it, or a key of a batch was deleted.
-  void RecordProgress() { has_progress_ = true; }
+  // Any thread may call it.
+  void RecordProgress() { has_progress_.store(true, std::memory_order_relaxed); }
   // Returns whether RecordProgress was called since the last call.
-  bool TakeProgress() { return std::exchange(has_progress_, false); }
+  bool TakeProgress() { return has_progress_.exchange(false, std::memory_order_relaxed); }
+
+  // Whether the gateway should shed other requests before this one. Any thread may set it.
+  void SetPriority(bool has_priority) { has_priority_ = has_priority; }
+  bool HasPriority() const { return has_priority_; }
+
+  void SetConnectionsScarce() { are_connections_scarce_ = true; }
+  // Whether other requests need the connection or the memory of this one.
+  bool AreResourcesScarce() const { return are_connections_scarce_ || memory_.IsClassExhausted(); }
 
   // Calls IsBeingServed, and keeps its result for WasBeingServed, which any thread may call.
   bool SampleService() { return was_being_served_ = IsBeingServed(); }
@@ -47,8 +56,10 @@ class RequestScope final : public CancellationScope {
   MemoryReservation memory_;
   FairQueue::Tenant* tenant_ = nullptr;
   std::atomic<bool> was_being_served_ = false;
+  std::atomic<bool> has_progress_ = false;
+  std::atomic<bool> has_priority_ = false;
   bool is_disconnected_ = false;
-  bool has_progress_ = false;
+  bool are_connections_scarce_ = false;
 };
 
 // Throws ServiceUnavailable unless `cause`, the result of a wait, is OK.
