@@ -1,6 +1,5 @@
 """Without monitors, a group with a whole follower survives its primary, even if the successor is log-only."""
 
-import json
 import time
 
 import pytest
@@ -10,8 +9,8 @@ from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
 from cluster.status_codes import OK
 from promises.faults import apply_faults, apply_monitor_faults
+from promises.large_groups import preload_objects
 
-PRELOAD = {"duration_s": 0.1, "ops_per_s": 10, "preload_objects": 700_000, "mix": {"get": 1}}
 MAX_STALL_S = 3
 
 
@@ -25,9 +24,7 @@ def wait_for_row(cluster, holds, description):
 def test_takeover_does_not_wait_for_a_backfill(start_cluster, has_trigger):
     """A follower that is evicted and returns comes after the stand-in among the voters. The control omits that."""
     cluster = start_cluster(nodes=8, racks=8, groups=1, auto_split="false", eviction_delay_ms=500, network_delay_ms=1)
-    workload_path = cluster.directory / "preload.json"
-    workload_path.write_text(json.dumps({"load": {**PRELOAD, "sizes": [{"bytes": 64, "weight": 1}]}}))
-    assert cluster.start_command("bench", workload_path).wait() == OK
+    preload_objects(cluster, 700_000)
     cluster.wait_until_clean()
     row = cluster.run_json("locate", "key")
     primary = row["primary"]
