@@ -23,9 +23,11 @@ The other uses of the test are now `IsReplaced`. Dropping a replaced voter is sa
 
 A renewed ID now keeps the lower half of the old one, so the monitors can tell it from an unrelated store without a new format. They give the awaited voter up only in a group that reports the wait, and only if its node runs on a renewal of that store. Such a disk has shown a fault of its own, which an empty directory has not.
 
+Five more fault tests then still hung: after a power cut of everything, they destroy one disk and expect service without a command. No node can tell that from this bug, since the disks that it sees are the same. Only the operator knows, and `declare-lost` needs running monitors and also gives up payloads. So a file named `replacement` on the new disk now says it, which an unmounted disk can never show. The test bed's `wipe` creates that file, as the runbook does; the tests are unchanged. A time limit on the wait was rejected, since it would only lose the write later.
+
 **Why the simulator missed it.** It lost no disk after an undetected rollback, and counted an unmounted disk as lost. It now unmounts another voter beside such a rollback, and always returns that disk.
 
-**Cost.** Availability: if a voter's disk is replaced while another voter cannot prove its own intact, as after a site's power cut, the group needs `declare-lost` or `trust-disks`. It served by itself before, wrongly if a disk had been rolled back.
+**Cost.** Availability: if a voter's disk is replaced while another voter cannot prove its own intact, as after a site's power cut, and the new disk is not marked as a replacement, the group needs `declare-lost` or `trust-disks`. It served by itself before, wrongly if a disk had been rolled back.
 `declare-lost` starts a term in each group that still has the lost node as a voter.
 
 **Open.** A primary that retains the value before a lost write takes a replaced voter's silence for a denial, and goes on without the copy. The key is then unreadable, never wrong, but `restore-previous` has nothing.

@@ -68,15 +68,15 @@ void ReinstateReturnedStores(EpochBuilder& builder) {
   }
 }
 
-void EndWaitsForRenewedStores(EpochBuilder& builder, const std::map<NodeId, std::vector<GroupId>>& groups_by_node) {
+void EndWaitsForSupersededStores(EpochBuilder& builder, const std::map<NodeId, std::vector<GroupId>>& groups_by_node) {
   for (const auto& [node, groups] : groups_by_node) {
     const NodeLedger ledger = builder.GetLedger(node);
     for (const FormerStore& store : ledger.former_stores) {
-      if (store.store_id == ledger.store_id || !HaveSameOrigin(store.store_id, ledger.store_id)) continue;
+      if (!SupersedesStore(ledger.store_id, store.store_id)) continue;
       for (const GroupId group : groups) {
         const Member voter{node, store.generation};
         if (!Contains(builder.GetRow(group).voters, voter)) continue;
-        KASKADE_COVER("monitor: a renewed store ends a wait");
+        KASKADE_COVER("monitor: a superseded store is no longer awaited");
         ReplaceMember(builder, group, voter, {node, kLostGeneration});
       }
     }

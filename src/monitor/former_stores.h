@@ -22,8 +22,8 @@ void ReinstateReturnedStores(EpochBuilder& builder);
 // of the payloads that all others lack.
 void ForgetDeclaredStores(EpochBuilder& builder);
 
-// Gives kLostGeneration to each awaited voter whose node runs on the same data under a renewed store ID, after a
-// salvage or a detected rollback. That disk has returned, and is itself the failed one.
-void EndWaitsForRenewedStores(EpochBuilder& builder, const std::map<NodeId, std::vector<GroupId>>& groups_by_node);
+// Gives kLostGeneration to each awaited voter whose disk is known to have failed: its node runs on a declared
+// replacement, or on the same data under a renewed store ID, after a salvage or a detected rollback.
+void EndWaitsForSupersededStores(EpochBuilder& builder, const std::map<NodeId, std::vector<GroupId>>& groups_by_node);
 
 }  // namespace kaskade

@@ -18,7 +18,7 @@ from promises.faults import (
 
 
 def test_power_cut_that_destroys_a_node(record_load, generator):
-    """The groups wait for the destroyed node only until it returns with an empty disk."""
+    """The groups wait for the destroyed node only until it returns with a replacement disk."""
     with record_load(nodes=3) as (cluster, recorder):
         cluster.apply_fault("power-loss", "all")
         apply_faults(cluster, "wipe", generator.randrange(3))

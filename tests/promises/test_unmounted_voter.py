@@ -61,3 +61,12 @@ def test_operator_ends_the_wait_for_a_destroyed_disk(start_cluster, command):
     apply_faults(cluster, "restart", holder)
     cluster.wait_until_clean()
     assert cluster.run_json("status")["quarantined_count"] == 0
+
+
+def test_replacement_disk_ends_the_wait(start_cluster):
+    cluster = start_cluster(groups=1, index_servers=0)
+    holder = cut_power_after_put(cluster, rolls_back=False)
+    wait_for_awaited_nodes(cluster, [holder])
+    cluster.replace_disk(holder)
+    assert cluster.get_object("key") == create_payload(NEW_VALUE)
+    cluster.wait_until_clean()

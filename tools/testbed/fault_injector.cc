@@ -6,6 +6,7 @@
 #include "base/fault_switches.h"
 #include "base/file.h"
 #include "base/status.h"
+#include "base/store_id.h"
 #include "store/files/fault_injection.h"
 #include "testbed/directory_ownership.h"
 
@@ -140,6 +141,8 @@ Status ReplaceData(const ClusterLayout& layout, FaultAction action, std::span<co
     } else {
       fs::remove_all(layout.GetDataDirectory(node));
       fs::create_directory(layout.GetDataDirectory(node));
+      if (node.kind == Component::Kind::kNode)
+        KASKADE_RETURN_IF_ERROR(WriteFile(layout.GetDataDirectory(node) / kReplacementFileName, ""));
     }
   }
   return {};

@@ -172,7 +172,7 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
   term_requests_.ApplyRequests(*builder, reports_);
   if (runs_background || is_request_urgent) row_changes_.ApplyRequests(*builder);
   if (runs_background) ForgetDeclaredStores(*builder);
-  if (runs_policy) EndWaitsForRenewedStores(*builder, waiting_groups_.ListGroupsByAwaitedNode());
+  if (runs_policy) EndWaitsForSupersededStores(*builder, waiting_groups_.ListGroupsByAwaitedNode());
   if (runs_policy) PlanBackgroundChanges(*builder);
   if (runs_policy && !is_boot_due) RaiseVersionForServers(*builder, options_, log_, arbiter_);
   if (builder->GetNodes().empty()) return std::nullopt;

@@ -111,7 +111,10 @@ Result<std::unique_ptr<IdentityFile>> IdentityFile::Open(FileSystem& file_system
       return MakeError(StatusCode::kInvalidArgument, "data directory {} holds no store, but {} exists", directory,
                        path.string());
     }
-    record = IdentityRecord{kBaseFormatVersion, cluster_id, node_id, GenerateRandomId(), 0, GenerateRandomId(), false};
+    const uint64_t store_id = std::filesystem::exists(layout.directory / kReplacementFileName, error)
+                                  ? MakeRenewedStoreId(kReplacementOrigin, GenerateRandomInteger())
+                                  : GenerateRandomId();
+    record = IdentityRecord{kBaseFormatVersion, cluster_id, node_id, store_id, 0, GenerateRandomId(), false};
     KASKADE_RETURN_IF_ERROR(file_system.SyncDirectory(layout.directory / ".."));
     KASKADE_RETURN_IF_ERROR(file_system.SyncDirectory(layout.directory));
   }
