@@ -191,7 +191,7 @@ def test_parts_of_live_objects_are_restored_and_never_discarded(start_s3):
     # No disk keeps the first part of the second object.
     for data_key in list_part_data(cluster, completion["UploadId"]):
         if list_voters(cluster, data_key) != lost_nodes:
-            cluster.run("rm", data_key)
+            cluster.run("rm", data_key, check=False)  # A replaced attempt may have been collected.
     cluster.wait_until_clean()
     declare_nodes_lost(cluster, lost_nodes)
     return_disk(cluster, lost_nodes[0])
