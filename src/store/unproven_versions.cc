@@ -8,6 +8,8 @@
 namespace kaskade {
 namespace {
 
+constexpr uint64_t kFinalLogTerm = 2;  // In the position of a record of kUnprovenGroup. The others have 1.
+
 std::string MakeGroupPrefix(GroupId group) { return fmt::format("{:08x}", group); }
 
 std::string MakeIndexPrefix(GroupId group, LogIndex index) {
@@ -20,8 +22,8 @@ std::string MakeRecordKey(GroupId group, const ObjectRecord& version) {
 
 }  // namespace
 
-ObjectRecord MakeUnprovenRecord(GroupId group, const ObjectRecord& version, LogIndex index) {
-  return {.position = {1, index},
+ObjectRecord MakeUnprovenRecord(GroupId group, const ObjectRecord& version, LogIndex index, bool is_in_final_log) {
+  return {.position = {is_in_final_log ? kFinalLogTerm : 1, index},
           .kind = EntryKind::kPut,
           .key = MakeRecordKey(group, version),
           .metadata = Encode(version)};
@@ -45,6 +47,11 @@ std::optional<ObjectRecord> FindUnprovenVersion(Store& store, GroupId group, con
   return std::nullopt;
 }
 
+bool WasInFinalLog(Store& store, GroupId group, const ObjectRecord& version) {
+  const std::optional<StoredObject> stored = store.Lookup(kUnprovenGroup, MakeRecordKey(group, version));
+  return stored && stored->record.position.term == kFinalLogTerm;
+}
+
 void EraseUnprovenVersion(Store& store, GroupId group, const ObjectRecord& version) {
   store.EraseRecord(kUnprovenGroup, MakeRecordKey(group, version));
 }
@@ -58,8 +65,10 @@ void MoveUnprovenVersions(Store& store, GroupId group,
     for (const ObjectRecord& record : records) {
       const ObjectRecord version = Decode<ObjectRecord>(record.metadata).value();
       if (const std::optional<GroupId> owner = find_owner(version.key)) {
-        store.InstallRecord(kUnprovenGroup, MakeUnprovenRecord(*owner, version, record.position.index),
-                            /*replace_newer=*/true);
+        store.InstallRecord(
+            kUnprovenGroup,
+            MakeUnprovenRecord(*owner, version, record.position.index, record.position.term == kFinalLogTerm),
+            /*replace_newer=*/true);
       }
       store.EraseRecord(kUnprovenGroup, record.key);
     }

@@ -16,6 +16,7 @@
 #include "store/journal/payload_batch.h"
 #include "store/journal/payload_reader.h"
 #include "store/journal/sync_tracker.h"
+#include "store/salvage/commit_proof_file.h"
 #include "store/salvage/unclaimed_payloads.h"
 #include "store/scrub/file_auditor.h"
 #include "store/scrub/header_scrubber.h"
@@ -126,13 +127,16 @@ class JournaledStore final : public DiskStore {
   std::vector<StoredGroup> TakeRecoveredGroups() override { return std::exchange(recovered_groups_, {}); }
 
   void EnableCommitProofs() override {
-    if (context_.writes_commit_proofs || std::exchange(is_raising_format_, true)) return;
+    if (context_.writes_commit_proofs) return SaveEarlierCommitProofs();
+    if (std::exchange(is_raising_format_, true)) return;
     context_.RunInBackground(
         context_.maintenance, [this] { return context_.identity->RaiseFormatVersion(kCommitProofFormatVersion); },
         [this](const Status& status) {
           is_raising_format_ = false;
-          if (status.ok()) context_.writes_commit_proofs = true;
-          if (status.code() != StatusCode::kNoSpace) context_.RequireOk(status);
+          if (status.code() == StatusCode::kNoSpace) return;
+          context_.RequireOk(status);
+          context_.writes_commit_proofs = true;
+          SaveEarlierCommitProofs();
         });
   }
 
@@ -273,6 +277,9 @@ class JournaledStore final : public DiskStore {
     RequireCommitProofs();
     SetGroupTree(tree);
     KASKADE_CHECK(tree == state_.tree && tree.CanSplit(parent));
+    // A salvage needs the tree to repeat a lost fork, and its background write may still be queued.
+    if (!context_.identity->GetRecord().root_group_count)
+      context_.RequireOk(context_.identity->SetRootGroupCount(tree.root_count));
     const GroupStorage* group = state_.FindGroup(parent);
     const GroupInstance instance = group != nullptr ? group->header.instance : 0;
     Commit({.kind = OperationKind::kFork, .group = parent, .root_count = tree.root_count});
@@ -383,6 +390,13 @@ class JournaledStore final : public DiskStore {
                    ReadCallback done) override {
     const ObjectRecord& record = object.record;
     KASKADE_CHECK(record.kind == EntryKind::kPut);
+    if (object.missing && !record.blob && object.location == 0) {
+      GroupStorage* stored = state_.FindGroup(group);
+      const auto range = stored != nullptr ? FindSalvagedPayload(*stored, {record.key, record.position}) : std::nullopt;
+      if (range && range->size == record.size)
+        return payload_reader_.Read(group, {record, /*missing=*/true, range->location}, offset, length,
+                                    std::move(done));
+    }
     if (object.missing && (record.blob || object.location == 0)) return done(Status(StatusCode::kNotFound, {}));
     if (record.blob)
       return blobs_.ReadBlob(group, *record.blob, &record, offset, length, BlobStore::Verifier::kStore,
@@ -451,6 +465,7 @@ class JournaledStore final : public DiskStore {
   void PollBackgroundWork(TimePoint now) {
     context_.has_background_event = false;
     space_.Poll(now);
+    PollCommitProofs();
     flush_.background_deadline = std::min(
         {blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now), sorter_.Poll(now),
          scrubber_.Poll(now), index_scrubber_.Poll(now), header_scrubber_.Poll(now), survivor_converter_.Poll(now),
@@ -499,6 +514,27 @@ class JournaledStore final : public DiskStore {
     state_.Commit(std::move(operation), payload);
   }
 
+  // An earlier release has removed segments without saving their proofs, or has journaled none.
+  void SaveEarlierCommitProofs() {
+    if (std::exchange(has_saved_commit_proofs_, true)) return;
+    const auto is_journal = [](const auto& item) { return item.first < kFirstSurvivorSegment; };
+    const SegmentId last_segment = GetSegment(state_.journal->end() - 1);
+    if (std::ranges::count_if(state_.segments.segments(), is_journal) >= last_segment) return;  // The journal is whole.
+    state_.has_unsaved_proofs = context_.has_background_event = true;
+  }
+
+  void PollCommitProofs() {
+    if (is_saving_proofs_ || !context_.writes_commit_proofs || !std::exchange(state_.has_unsaved_proofs, false)) return;
+    is_saving_proofs_ = true;
+    context_.RunInBackground(
+        context_.maintenance,
+        [this, content = EncodeCommitProofs(state_)] { return WriteCommitProofs(context_, content); },
+        [this](const Status& status) {
+          context_.RequireOk(status);
+          is_saving_proofs_ = false;
+        });
+  }
+
   // Side records and forks need that format. Only a new store can get one before EnableCommitProofs has finished.
   void RequireCommitProofs() {
     if (context_.writes_commit_proofs) return;
@@ -544,6 +580,8 @@ class JournaledStore final : public DiskStore {
   FlushSchedule flush_;
   bool has_sync_request_ = false;
   bool is_raising_format_ = false;
+  bool has_saved_commit_proofs_ = false;
+  bool is_saving_proofs_ = false;
   bool is_tree_saved_ = false;  // Or it is being saved.
   bool is_aging_ = false;
   StoreIdentity identity_;

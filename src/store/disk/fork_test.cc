@@ -57,11 +57,6 @@ class ForkTest : public ForkFixture {
   void CreateStore() {
     CreateWithCommitProofs();
     store_->SetGroupTree(kTree);
-    // The store saves it in the background. A node sets it with its first map, long before any fork.
-    ASSERT_TRUE(store_.WaitUntil([&] {
-      const Result<IdentityRecord> identity = ReadIdentity(**File::Open(GetLayout().identity()));
-      return identity.ok() && identity->root_group_count;
-    }));
   }
 
   void WritePuts(LogIndex last_index, size_t size = 500) {

@@ -10,6 +10,7 @@
 #include "store/index/checkpointer.h"
 #include "store/journal/sync_mark.h"
 #include "store/reserved_groups.h"
+#include "store/salvage/commit_proof_file.h"
 #include "store/salvage/read_error_guard.h"
 #include "store/salvage/record_salvage.h"
 #include "store/salvage/unclaimed_payloads.h"
@@ -47,6 +48,7 @@ class Recovery {
     if (!segment_ids.ok()) return segment_ids.status();
     segment_ids_ = *segment_ids;
 
+    LoadCommitProofs(state_);
     const Location start = index_.checkpoint.journal_end;
     const Result<ReplayedJournal> journal = ReplayJournal(state_, start, mark, segment_ids_);
     if (!journal.ok()) return journal.status();
@@ -75,6 +77,7 @@ class Recovery {
       KASKADE_RETURN_IF_ERROR(ExportGroup(*group, groups.emplace_back()));
     }
     std::ranges::sort(groups, {}, &StoredGroup::group);
+    AddCommitProofs(state_, groups);
     state_.journal->SyncAndWait();
     KASKADE_RETURN_IF_ERROR(FindUnclaimedPayloads(state_));
     if (!needs_salvage) KASKADE_RETURN_IF_ERROR(DeallocateDeadPayloads(state_, GetSegment(start)));

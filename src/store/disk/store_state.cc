@@ -34,6 +34,21 @@ uint64_t GetChargedBytes(const UnclaimedPayload& payload) {
   return kaskade::GetChargedBytes(payload.location, {.encoded = payload.key, .key = payload.key, .size = payload.size});
 }
 
+// Call it before `next` replaces the snapshot of `group`, or its applied position.
+void RecordCommitProofs(StoreState& state, const GroupStorage& group, const GroupSnapshot& next) {
+  constexpr size_t kMaxTermCount = 256;
+  CommitProofs& proofs = state.commit_proofs;
+  if (state.truncated_groups.erase(group.header.id) != 0 || group.IsDamaged()) {
+    state.has_unsaved_proofs = state.context.has_background_event = true;
+    // No request follows the last result, so the dropped ones behind it were replaced. A lineage may have others.
+    if (next.lineage == 0 && !next.results.empty() && next.results.back().position.term < next.applied.term)
+      proofs.AddPosition(group.header.id, {next.applied.term, next.results.back().position.index + 1});
+  }
+  proofs.AddSnapshot(group.header.id, group.header.snapshot);
+  proofs.AddSnapshot(group.header.id, next);
+  proofs.LimitTermCount(group.header.id, kMaxTermCount);
+}
+
 void TrimResults(GroupStorage& group, LogIndex through_index) {
   std::erase_if(group.header.result_chunks, [&](ResultChunk& chunk) {
     chunk.trimmed_through = std::max(chunk.trimmed_through, through_index);
@@ -295,6 +310,8 @@ void StoreState::ApplyFirstEntry(GroupStorage& group, const JournalOperation& op
   TailEntry entry = std::move(group.tail.front());
   group.tail.pop_front();
   const RecordView record = entry.record->Parse();
+  if (record.position.term != group.header.snapshot.applied.term)
+    RecordCommitProofs(*this, group, {.applied = record.position});
   group.header.snapshot.applied = record.position;
   if (entry.request != RequestId()) {
     group.new_results.push_back({record.position, entry.request, entry.issued_unix_us, entry.result});
@@ -393,12 +410,14 @@ void StoreState::TrackMovedBlob(GroupStorage& group, const RecordView& target) {
 void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index) {
   while (!group.tail.empty() && group.last_index() >= first_dropped_index) {
     RemoveLiveBytes(*group.tail.back().record);
+    truncated_groups.insert(group.header.id);
     group.tail.pop_back();
   }
 }
 
 void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
   if (!snapshot.KeepsTailOf(group.header.snapshot)) TruncateTail(group, 0);
+  RecordCommitProofs(*this, group, snapshot);
   TrimResults(group, std::numeric_limits<LogIndex>::max());
   const std::vector<RequestResult> results = std::exchange(snapshot.results, {});
   group.new_results.assign(results.begin(), results.end());

@@ -15,6 +15,7 @@
 #include "store/index/record_table.h"
 #include "store/journal/journal_writer.h"
 #include "store/journal/segment_table.h"
+#include "store/salvage/commit_proofs.h"
 
 namespace kaskade {
 
@@ -191,9 +192,12 @@ class StoreState {
   // Those written since the last checkpoint started, and whether more than their names needs a sync.
   std::map<SegmentId, bool> unsynced_survivor_segments;
   ScrubCursor scrub_cursor;
-  bool damage_suspected = false;      // Asks for a scrub pass.
-  bool has_kept_payloads = false;     // Asks for a pass of the PayloadRestorer.
-  uint64_t accepted_index_bytes = 0;  // The sum of CachedRecord::GetIndexBytes over all new records and relocations.
+  bool damage_suspected = false;  // Asks for a scrub pass.
+  CommitProofs commit_proofs;  // Of the positions at which `applied` of a group has changed its term, and earlier ones.
+  std::set<GroupId> truncated_groups;  // They have dropped entries since their latest addition to `commit_proofs`.
+  bool has_unsaved_proofs = false;     // That entries were discarded.
+  bool has_kept_payloads = false;      // Asks for a pass of the PayloadRestorer.
+  uint64_t accepted_index_bytes = 0;   // The sum of CachedRecord::GetIndexBytes over all new records and relocations.
 
   // Set by the PayloadRestorer, which has kept each blob that a missing record names and that was released through it.
   Sequence searched_sequence = 0;

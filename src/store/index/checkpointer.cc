@@ -1,6 +1,7 @@
 #include "store/index/checkpointer.h"
 
 #include "base/instrumentation.h"
+#include "store/salvage/commit_proof_file.h"
 #include "store/time_floor.h"
 
 namespace kaskade {
@@ -69,9 +70,13 @@ void Checkpointer::RunNow() {
 }
 
 void Checkpointer::StartJob(bool separates_sources) {
-  state_.journal->RunAfterSync([this, job = CaptureJob(separates_sources)] {
+  const std::shared_ptr<CheckpointJob> job = CaptureJob(separates_sources);
+  const bool removes_proofs =
+      !job->removed_segments.empty() && job->removed_segments.begin()->first < kFirstSurvivorSegment;
+  state_.journal->RunAfterSync([this, job, proofs = removes_proofs ? EncodeCommitProofs(state_) : std::string()] {
     StoreContext& context = state_.context;
-    context.maintenance.Submit([this, job, &context] {
+    context.maintenance.Submit([this, job, proofs, &context] {
+      if (!proofs.empty()) context.RequireOk(WriteCommitProofs(context, proofs));
       RunCheckpointJob(context, state_.index, *job, unprocessed_change_count_);
       context.Post([this, job] { FinishJob(*job); });
     });

@@ -19,7 +19,31 @@ void CommitProofs::AddOperation(const JournalOperation& operation) {
 void CommitProofs::AddSnapshot(GroupId group, const GroupSnapshot& snapshot) {
   // The position of a damaged group may be that of an uncommitted entry.
   if (snapshot.lineage != kDamagedLineage) AddPosition(group, snapshot.applied);
-  for (const RequestResult& result : snapshot.results) AddPosition(group, result.position);
+  for (auto first = snapshot.results.begin(); first != snapshot.results.end();) {
+    const auto end = std::find_if(first, snapshot.results.end(), [&](const RequestResult& result) {
+      return result.position.term != first->position.term;
+    });
+    // A successful request follows the no-op of its term.
+    const bool follows_noop = first->request != RequestId() && first->result == StatusCode::kOk;
+    AddPosition(group, {first->position.term, first->position.index - (follows_noop ? 1 : 0)});
+    AddPosition(group, std::prev(end)->position);
+    first = end;
+  }
+}
+
+void CommitProofs::LimitTermCount(GroupId group, size_t count) {
+  auto first = committed_ranges_.lower_bound({group, 0});
+  for (size_t size = std::distance(first, committed_ranges_.upper_bound({group, UINT64_MAX})); size > count; --size)
+    first = committed_ranges_.erase(first);
+}
+
+std::vector<std::pair<GroupId, LogPosition>> CommitProofs::ListPositions() const {
+  std::vector<std::pair<GroupId, LogPosition>> positions;
+  for (const auto& [id, range] : committed_ranges_) {
+    positions.emplace_back(id.first, LogPosition{id.second, range.first});
+    if (range.last != range.first) positions.emplace_back(id.first, LogPosition{id.second, range.last});
+  }
+  return positions;
 }
 
 void CommitProofs::AddPosition(GroupId group, LogPosition position) {

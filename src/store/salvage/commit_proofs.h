@@ -2,6 +2,7 @@
 
 #include <map>
 #include <span>
+#include <vector>
 
 #include "store/journal/journal_format.h"
 
@@ -20,6 +21,12 @@ class CommitProofs {
   // These take the operations, and the applied state, in any order.
   void AddOperation(const JournalOperation& operation);
   void AddSnapshot(GroupId group, const GroupSnapshot& snapshot);
+  void AddPosition(GroupId group, LogPosition position);
+
+  // Keeps the newest `count` terms of `group`.
+  void LimitTermCount(GroupId group, size_t count);
+  // Returns the first and the last known position of each term. AddPosition restores the proofs from them.
+  std::vector<std::pair<GroupId, LogPosition>> ListPositions() const;
 
   // `groups` are a group and its ancestors, whose history it continues. Requires: `position.term` is not 0.
   Verdict JudgeEntry(std::span<const GroupId> groups, LogPosition position) const;
@@ -29,8 +36,6 @@ class CommitProofs {
     LogIndex first = UINT64_MAX;
     LogIndex last = 0;
   };
-
-  void AddPosition(GroupId group, LogPosition position);
 
   std::map<std::pair<GroupId, Epoch>, IndexRange> committed_ranges_;  // By group and term.
 };

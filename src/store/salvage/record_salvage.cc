@@ -201,9 +201,11 @@ Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index
   for (const auto& [id, group] : state_.groups) {
     const auto last = journal.broken_logs.find(id);
     if (has_lost_index) MarkDamaged(*group);
+    // The segments may hold later versions of a damaged group than such a tail, which would hide them.
+    const bool may_end_early = journal.has_lost_batches && !journal.continued_logs.contains(id) && !group->tail.empty();
     if (last != journal.broken_logs.end()) {
       ReplaceLog(*group, last->second);
-    } else if (journal.has_lost_batches && !journal.continued_logs.contains(id) && HasUnprovenTail(*group)) {
+    } else if (may_end_early && (group->is_salvaged_with_loss || HasUnprovenTail(*group))) {
       ReplaceLog(*group, group->tail.back().record->Parse().position);
     }
   }
@@ -240,10 +242,9 @@ void RecordSalvage::CommitUnprovenVersions() {
       if (current != nullptr && current->index >= index) continue;
       const GroupStorage* list = state_.FindGroup(kUnprovenGroup);
       const LogIndex list_index = (list != nullptr ? list->records.counts().max_index : 0) + 1;
-      state_.Commit(
-          {.kind = OperationKind::kSetRecord,
-           .group = kUnprovenGroup,
-           .data = Encode(MakeUnprovenRecord(group->header.id, next->second->Parse().ToRecord(), list_index))});
+      const ObjectRecord record = MakeUnprovenRecord(group->header.id, next->second->Parse().ToRecord(), list_index,
+                                                     final_logs_.Contains(group->header.id, {term, index}));
+      state_.Commit({.kind = OperationKind::kSetRecord, .group = kUnprovenGroup, .data = Encode(record)});
     }
   }
 }
@@ -262,9 +263,12 @@ bool RecordSalvage::HasUnprovenTail(const GroupStorage& group) const {
 }
 
 Status RecordSalvage::CollectProofs() {
+  proofs_ = state_.commit_proofs;
+  final_logs_ = FinalLogs(state_.sequence);
   for (const auto& [id, group] : state_.groups) proofs_.AddSnapshot(id, group->header.snapshot);
-  const auto add_operation = [this](const JournalOperation& operation, Sequence /*sequence*/) {
+  const auto add_operation = [this](const JournalOperation& operation, Sequence sequence) {
     proofs_.AddOperation(operation);
+    final_logs_.AddOperation(operation, sequence);
   };
   for (const SegmentId id : ListSegments()) {
     if (id >= kFirstSurvivorSegment) break;
@@ -365,6 +369,15 @@ void RecordSalvage::SalvageOperation(const JournalOperation& operation, Sequence
   const auto may_lack_records = [](const GroupStorage& group) {
     return group.records.counts().missing_count != 0 || group.is_salvaged_with_loss;
   };
+  if (operation.kind == OperationKind::kSetTailRecord && GetSegment(operation.location) >= kFirstSurvivorSegment) {
+    const RecordView record = operation.GetPayloadRecord();
+    JournalOperation survivor = operation;
+    survivor.kind = OperationKind::kSurvivor;
+    survivor.data = record.key;
+    survivor.survivor_record = record.encoded;
+    survivor.index = record.position.index;
+    return SalvageOperation(survivor, sequence, journal, has_lost_index);
+  }
   if (operation.IsSurvivor()) {
     if (has_lost_index) CreateOwner(operation.group, operation.data);
     GroupStorage* group = state_.FindOwner(operation.group, operation.data);
@@ -426,7 +439,7 @@ void RecordSalvage::SalvageSurvivor(GroupStorage& group, const JournalOperation&
                                                  .key = std::string(operation.data),
                                                  .size = operation.payload_size,
                                                  .crc32c = operation.payload_crc32c});
-  const bool has_record = operation.kind == OperationKind::kSurvivorWithRecord;
+  const bool has_record = !operation.survivor_record.empty();
   SalvageRecord(group, RecordView::ParseTrusted(has_record ? operation.survivor_record : record), operation.location,
                 may_be_newest, operation.IsCommittedSurvivor());
 }

@@ -9,6 +9,7 @@
 #include "store/index/index_loader.h"
 #include "store/journal/journal_replay.h"
 #include "store/salvage/commit_proofs.h"
+#include "store/salvage/final_logs.h"
 
 namespace kaskade {
 
@@ -78,6 +79,7 @@ class RecordSalvage {
   bool has_damaged_groups_ = false;
   LostKeys lost_keys_;
   CommitProofs proofs_;
+  FinalLogs final_logs_;
   std::map<std::tuple<GroupId, std::string, LogIndex, Epoch>, RecordPointer>
       unproven_versions_;  // By key and position.
   bool has_unlocated_payloads_ = false;

@@ -426,6 +426,8 @@ void GarbageCollector::FilterCandidates(Step& step) const {
       record = group->records.Find(candidate.key);
       if (record == nullptr || record->location != candidate.location) return true;
       candidate.record = CachedRecord::Create(record->Parse(), record->missing, record->location);
+    } else {
+      candidate.tail_record = CachedRecord::Create(record->Parse(), record->missing, record->location);
     }
     candidate.is_cached = true;
     candidate.crc32c = record->Parse().crc32c;

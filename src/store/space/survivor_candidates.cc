@@ -17,6 +17,9 @@ JournalOperation MakeSurvivorOperation(const StoreContext& context, const Surviv
                              .data = candidate.key,
                              .index = candidate.index,
                              .payload_crc32c = candidate.crc32c};
+  // Rule S: only its term lets a salvage match an entry with the proof of its later commit.
+  if (candidate.tail_record && context.writes_commit_proofs && !is_sorted)
+    return {.kind = OperationKind::kSetTailRecord, .group = candidate.group, .data = candidate.tail_record->encoded()};
   if (!candidate.record || !context.writes_commit_proofs) return operation;
   operation.kind = is_sorted ? OperationKind::kSurvivorWithRecord : OperationKind::kCommittedSurvivor;
   operation.survivor_record = candidate.record->encoded();

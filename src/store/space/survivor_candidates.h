@@ -20,6 +20,7 @@ struct SurvivorCandidate {
 
   GroupIndex::Pointer group_index;  // Of its owner, which `group` names once this is set.
   RecordPointer record;             // Null if it is not applied: of a tail entry, or unclaimed.
+  RecordPointer tail_record;        // Set if it is of a tail entry.
   bool is_cached = false;           // Otherwise the index says whether it is live, and yields `record`.
   uint32_t crc32c = 0;              // From its record, once it is known to be live. 0 if a salvage has lost it.
   Location new_location = 0;        // 0 if it was not copied.

@@ -16,12 +16,14 @@ constexpr Duration kCollectionTimeout = 5min;
 constexpr Duration kSpacePollInterval = 10s;
 
 // One process writes a whole survivor segment, so its first batch shows the release.
-Result<bool> HasSurvivorChecksums(const StoreContext& context, SegmentId id) {
+Result<bool> HasCommitProofs(const StoreContext& context, SegmentId id) {
   const auto file = File::OpenRequired(context.layout.GetSegmentPath(id));
   KASKADE_RETURN_IF_ERROR(file.status());
   const Result<ParsedBatch> batch = ReadBatch(**file, context.journal_salt, MakeLocation(id, 0));
   KASKADE_RETURN_IF_ERROR(batch.status());
-  return std::ranges::count(batch->operations, OperationKind::kSurvivorWithoutChecksum, &JournalOperation::kind) == 0;
+  return !std::ranges::all_of(batch->operations, [](const JournalOperation& operation) {
+    return operation.IsSurvivor() && !operation.IsCommittedSurvivor();
+  });
 }
 
 }  // namespace
@@ -64,13 +66,13 @@ void SurvivorConverter::ConvertSegment(TimePoint now, SegmentId id, uint64_t seg
   StoreContext& context = state_.context;
   is_running_ = true;
   context.RunInBackground(
-      context.maintenance, [&context, id] { return HasSurvivorChecksums(context, id); },
-      [this, now, id, segment_bytes](const Result<bool>& has_checksums) {
+      context.maintenance, [&context, id] { return HasCommitProofs(context, id); },
+      [this, now, id, segment_bytes](const Result<bool>& has_proofs) {
         is_running_ = false;
-        if (!has_checksums.ok()) return;  // The scrub has a damaged segment replaced.
-        // There is no downgrade, so all later segments have checksums too.
-        if (*has_checksums) return pending_segments_->clear();
-        if (marked_segment_ == 0) spdlog::info("store: rewriting the survivor segments of release 0244dab");
+        if (!has_proofs.ok()) return;  // The scrub has a damaged segment replaced.
+        // There is no downgrade, so all later segments have proofs too.
+        if (*has_proofs) return pending_segments_->clear();
+        if (marked_segment_ == 0) spdlog::info("store: rewriting the survivor segments of earlier releases");
         state_.segments.MarkDamaged(marked_segment_ = id);
         collection_deadline_ = now + kCollectionTimeout;
         next_step_time_ = now + ComputeScrubStepInterval(state_.context.options, state_.segments.total_bytes(),

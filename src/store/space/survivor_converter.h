@@ -8,8 +8,9 @@
 
 namespace kaskade {
 
-// Has garbage collection rewrite the survivor segments of release 0244dab, one at a time and at the scrub's rate. Their
-// survivors have no checksum, so a salvage cannot verify them without the index. For the node's thread only.
+// Has garbage collection rewrite the survivor segments from before cluster version 2, one at a time and at the scrub's
+// rate. Their survivors have no proof of commit, and those of release 0244dab no checksum, so a salvage cannot serve
+// them without the index. For the node's thread only.
 class SurvivorConverter {
  public:
   SurvivorConverter(StoreState& state, const SpaceMonitor& space) : state_(state), space_(space) {}
