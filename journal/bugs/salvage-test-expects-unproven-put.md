@@ -14,3 +14,5 @@ back a payload with the MD5 of its ETag.
 that is neither served nor quarantined still fails the test.
 
 **Check.** With eight restarts of the primary added to the workload, the old setup failed 2 of 3 runs. The new one passed 3 of 3, and restored 15 objects.
+
+**Later.** That fix hid a wrong answer, and is undone: [the store now keeps the proof](salvage-serves-older-values.md).

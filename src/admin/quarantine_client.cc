@@ -1,5 +1,6 @@
 #include "admin/quarantine_client.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/checksum.h"
@@ -52,6 +53,16 @@ QuarantineListing QuarantineClient::ListVersions(const std::string& prefix, bool
   for (auto& [id, item] : items) {
     // A prefix that contains a zero byte can also match the suffix of a stored key.
     if (id.first.starts_with(prefix)) listing.items.push_back(std::move(item));
+  }
+  for (auto first = listing.items.begin(); first != listing.items.end();) {
+    const auto end = std::find_if(first, listing.items.end(), [&](const QuarantineItem& item) {
+      return item.version.record.key != first->version.record.key;
+    });
+    // A salvage has lost the term of the first version, so only the indexes order this key's.
+    if (first->version.record.position.term == 0)
+      std::ranges::stable_sort(first, end, {},
+                               [](const QuarantineItem& item) { return item.version.record.position.index; });
+    first = end;
   }
   return listing;
 }

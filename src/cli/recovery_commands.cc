@@ -74,7 +74,8 @@ std::string FormatGroupLoss(const LostGroup& lost) {
     text +=
         "; THAT COPY IS DAMAGED, so it may lack objects, show deleted keys or outdated versions, or hold objects "
         "without their metadata and with term 0 in their version; its versions without a checksum or proof of commit "
-        "are not served, and `kaskade quarantine list` will name them";
+        "are not served: `kaskade quarantine list` will name them, and reads of their keys fail until they are "
+        "restored";
   }
   if (lost.has_newer_damaged_copy) text += "; the later writes on a damaged copy will be quarantined";
   if (best.missing_count > 0) text += "; it " + FormatMissingObjects(best);

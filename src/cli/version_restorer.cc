@@ -4,11 +4,13 @@
 #include "cli/restore_command.h"
 #include "client/object_codec.h"
 #include "kaskade/blocking.h"
+#include "map/unresolved_version.h"
 
 namespace kaskade {
 
 // Neither the terms nor the times of two histories suffice alone. A salvage may have lost both of `record`.
 bool PrecedesRecord(Version version, uint64_t modified_unix_us, const ObjectRecord& record) {
+  if (IsUnresolvedVersion(version)) return true;
   return version.index < record.position.index &&
          (record.position.term == 0 || (version < record.position && modified_unix_us <= record.modified_unix_us));
 }
@@ -22,7 +24,12 @@ Result<RestoreOutcome> VersionRestorer::RestoreVersion(const QuarantineItem& ite
   const Result<ObjectInfo> info = MakeObjectInfo(record.key, record);
   KASKADE_RETURN_IF_ERROR(info.status());
   const std::string key = options.target_key.value_or(record.key);
-  const auto current = WaitForCallback<Result<ObjectInfo>>([&](auto done) { client_.Head(key, done); });
+  auto current = WaitForCallback<Result<ObjectInfo>>([&](auto done) { client_.Head(key, done); });
+  if (current.code() == StatusCode::kCorrupted) {
+    const Result<std::optional<ObjectRecord>> applied = quarantine_.FindAppliedRecord({.key = key});
+    if (applied.ok() && *applied && IsUnresolvedVersion((*applied)->position))
+      current = ObjectInfo{key, (*applied)->position};
+  }
   if (current.code() != StatusCode::kNotFound) KASKADE_RETURN_IF_ERROR(current.status());
   if (!current.ok() && is_delete) {
     if (!options.is_dry_run) KASKADE_RETURN_IF_ERROR(WriteTombstone(key));

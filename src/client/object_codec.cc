@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "base/status.h"
+#include "map/unresolved_version.h"
 
 namespace kaskade {
 
@@ -47,6 +48,11 @@ Result<ObjectInfo> MakeObjectInfo(std::string key, const ObjectRecord& record) {
   while (!decoder.remaining().empty()) {
     const std::string_view name = decoder.ReadView();
     info.metadata.emplace(name, decoder.ReadView());
+  }
+  if (!decoder.ok() && IsUnresolvedVersion(record.position)) {
+    return MakeError(StatusCode::kCorrupted,
+                     "the newest version of key '{}' is unknown after a salvage; see `kaskade quarantine list`",
+                     EscapeText(info.key));
   }
   if (!decoder.ok())
     return MakeError(StatusCode::kCorrupted, "the stored metadata of key '{}' is malformed", EscapeText(info.key));

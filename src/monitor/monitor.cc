@@ -65,6 +65,7 @@ class MonitorImpl final : public Monitor {
       HandleMapRequest(sender, request->known_epoch);
     } else if (const auto* subscription = std::get_if<MapSubscription>(&message)) {
       if (sender.role == Role::kNode) log_.HandleNodeClaim(static_cast<NodeId>(sender.id), subscription->known_epoch);
+      AnnounceOverride(sender);
       if (!log_.GetAcceptors().HasOtherHistoryId(sender))
         publisher_.HandleSubscription(sender, subscription->known_epoch);
     } else if (sender.role == Role::kNode) {
@@ -137,7 +138,14 @@ class MonitorImpl final : public Monitor {
     const bool is_lost = may_deny && log_.CheckEpochIsAbsent(known_epoch);
     if ((is_lost || (may_deny && GetState().IsSkipped(known_epoch))) && sender.role != Role::kMonitor)
       network_.Send(sender, EpochDenial{known_epoch});
+    AnnounceOverride(sender);
     publisher_.HandleRequest(sender, is_lost ? 0 : known_epoch);
+  }
+
+  // Rule Q: a node must know of an override before its map lets a primary of a later term truncate its logs.
+  void AnnounceOverride(PeerId peer) {
+    if (peer.role == Role::kNode && GetState().override_epoch != 0)
+      network_.Send(peer, StatusRequest{GetMap().epoch, GetState().override_epoch});
   }
 
   void HandleNodeMessage(NodeId node, Message&& message) {
@@ -201,6 +209,9 @@ class MonitorImpl final : public Monitor {
     arbiter_->HandleMapChange();
     reports_.HandleDelta(record.delta);
     planner_.HandleDelta(record.delta);
+    for (NodeId node = 0; record.override_epoch != 0 && node < GetMap().nodes.size(); ++node) {
+      if (network_.IsConnected(MakeNodePeer(node))) AnnounceOverride(MakeNodePeer(node));
+    }
     publisher_.HandleDelta(record.delta);
     admin_.HandleDelta(record.delta);
     stalled_since_.reset();

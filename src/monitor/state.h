@@ -10,6 +10,7 @@
 
 #include "kaskade/status.h"
 #include "map/cluster_map.h"
+#include "wire/control_messages.h"
 #include "wire/network.h"
 #include "witness/quorum.h"
 
@@ -35,6 +36,8 @@ struct FormerStore {
 struct DiskProfile {
   uint64_t capacity_bytes = 0;
   uint32_t boot_weight = 0;  // The node's `--weight`. Only a change of it overrides `kaskade reweight`.
+  // From cluster version 4, once the node has had a count above 0. It outlives the node's and the monitors' processes.
+  Extension<QuarantineStatus> quarantine;
 
   bool operator==(const DiskProfile&) const = default;
 };
@@ -83,6 +86,7 @@ struct EpochRecord {
   std::vector<EpochGap> gaps;  // Only in a snapshot. Format 1 lacks the field.
   // Format 4 stores each of the following in a tagged section, if it has changed.
   std::optional<WitnessSet> witnesses;
+  Epoch override_epoch = 0;  // 0 if it has not changed.
 };
 
 std::string EncodeEpochRecord(const EpochRecord& record);
@@ -96,6 +100,7 @@ struct MonitorState {
   uint32_t leader_index = kNoMonitor;
   std::vector<EpochGap> gaps;  // The latest few thousand, in epoch order.
   WitnessSet witnesses;        // Rule E1: they certify the successor of this state.
+  Epoch override_epoch = 0;    // Rule E5: of the latest override at cluster version 4, or 0.
 
   bool IsSkipped(Epoch epoch) const;
   // Whether the state is at `epoch`, or follows it as far as its gaps show. Each leader commits a run of consecutive

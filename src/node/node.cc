@@ -173,7 +173,9 @@ class NodeImpl final : public Node, private ControlPlane {
       if (data_service_ && from_monitor && is_diverged) RestartAfterDivergence();
     } else if (const auto* status = std::get_if<StatusRequest>(&message)) {
       map_follower_.ExpectEpoch(status->map_epoch);
+      if (status->override_epoch) override_epoch_ = std::max(override_epoch_, *status->override_epoch);
       if (data_service_) {
+        data_service_->SetOverrideEpoch(override_epoch_);
         storage_reporter_->SendReport({sender});
         reporter_->AnswerStatusRequest(sender);
       }
@@ -323,6 +325,7 @@ class NodeImpl final : public Node, private ControlPlane {
     ControlPlane& control_plane = *this;
     data_service_ = DataService::Create(options_.group, map.GetMember(options_.id), incarnation_, clock_, map, store_,
                                         disk_trust_, std::move(recovered_groups_), network_, control_plane);
+    data_service_->SetOverrideEpoch(override_epoch_);
     prober_.emplace(options_.takeover_trigger, clock_, map, network_, *data_service_,
                     [this](NodeId node) { SuspectNode(node); });
     reporter_.emplace(options_, incarnation_, clock_, map, store_, epoch_mark_, *detector_, *data_service_, network_);
@@ -336,7 +339,7 @@ class NodeImpl final : public Node, private ControlPlane {
     const bool has_monitor = disconnected_monitors_.size() < monitors_.size();
     if (has_monitor && clock_.now < *stop_deadline_) return *stop_deadline_;
     disk_trust_.WriteStopRecord();
-    SendToMonitors(reporter_->MakeStatus());  // Rule O: the last durable sequence.
+    reporter_->SendLastStatus();  // Rule O: the last durable sequence.
     exit_status_ = Status();
     return kNever;
   }
@@ -362,6 +365,7 @@ class NodeImpl final : public Node, private ControlPlane {
 
   Incarnation incarnation_ = 0;
   uint32_t generation_ = 0;
+  Epoch override_epoch_ = 0;                   // The highest that a monitor has announced.
   std::optional<FailureDetector> detector_;    // Set once the boot is committed.
   std::unique_ptr<DataService> data_service_;  // Set once the map has reached `incarnation_` (rule B).
   std::optional<PrimaryProber> prober_;        // Set together with `data_service_`.

@@ -7,10 +7,16 @@
 namespace kaskade {
 namespace {
 
+std::pair<bool, bool> GetQuarantineState(const NodeStatus& status) {
+  const QuarantineStatus quarantine = status.quarantine ? *status.quarantine : QuarantineStatus();
+  return {quarantine.version_count != 0, quarantine.unchecked_copy_count != 0};
+}
+
 // Whether the monitors must learn of the difference at once.
 bool DiffersInHealth(const NodeStatus& left, const NodeStatus& right) {
   return std::tie(left.slow, left.stopping, left.space, left.groups) !=
-         std::tie(right.slow, right.stopping, right.space, right.groups);
+             std::tie(right.slow, right.stopping, right.space, right.groups) ||
+         GetQuarantineState(left) != GetQuarantineState(right);
 }
 
 }  // namespace
@@ -33,18 +39,23 @@ NodeStatus StatusReporter::MakeStatus() const {
   const StoreIdentity identity = store_.GetIdentity();
   // Rule K: only the credit of other voters lets writes outrun this store's garbage collection so far.
   const bool is_outrun = store_.GetSpaceState() == SpaceState::kNormal && !store_.HasCredit(SpaceUse::kPayload);
-  return {.incarnation = incarnation_,
-          .map_epoch = map_.epoch,
-          .durable_sequence = store_.GetDurableSequence(),
-          .slow = slow_disk_detector_.IsSlow(clock_.now) || is_outrun,
-          .stopping = is_stopping_,
-          .space = store_.GetSpaceState(),
-          .used_bytes = statistics.used_bytes,
-          .available_bytes = statistics.available_bytes,
-          .groups = data_service_.CollectHealth(),
-          .store_id = identity.store_id,
-          .boot_count = identity.boot_count,
-          .newest_row_version = epoch_mark_.GetEpoch()};
+  NodeStatus status{.incarnation = incarnation_,
+                    .map_epoch = map_.epoch,
+                    .durable_sequence = store_.GetDurableSequence(),
+                    .slow = slow_disk_detector_.IsSlow(clock_.now) || is_outrun,
+                    .stopping = is_stopping_,
+                    .space = store_.GetSpaceState(),
+                    .used_bytes = statistics.used_bytes,
+                    .available_bytes = statistics.available_bytes,
+                    .groups = data_service_.CollectHealth(),
+                    .store_id = identity.store_id,
+                    .boot_count = identity.boot_count,
+                    .newest_row_version = epoch_mark_.GetEpoch()};
+  if (map_.HasVersion(ClusterVersion::kServersAfter030)) {
+    status.quarantine = QuarantineStatus{data_service_.GetQuarantinedCount(), data_service_.CountUncheckedCopies(),
+                                         incarnation_, ToMicroseconds(clock_.now.time_since_epoch())};
+  }
+  return status;
 }
 
 void StatusReporter::AnswerStatusRequest(PeerId monitor) const {
@@ -58,7 +69,8 @@ void StatusReporter::SendStatus(const std::vector<PeerId>& monitors, const NodeS
     if (!network_.IsConnected(monitor)) continue;
     if (!waits.empty() || !sent_waits_.empty()) network_.Send(monitor, WaitReport{map_.epoch, waits});
     if (lag_us != 0) network_.Send(monitor, CopyLagReport{lag_us});
-    if (const uint64_t count = data_service_.GetQuarantinedCount()) network_.Send(monitor, QuarantineReport{count});
+    if (const uint64_t count = data_service_.GetQuarantinedCount(); count != 0 && !status.quarantine)
+      network_.Send(monitor, QuarantineReport{count});
   }
   network_.Multicast(monitors, status);
 }

@@ -18,8 +18,8 @@ class StatusReporter {
                  const Store& store, const EpochMark& epoch_mark, const FailureDetector& detector,
                  DataService& data_service, Network& network);
 
-  NodeStatus MakeStatus() const;
   void AnswerStatusRequest(PeerId monitor) const;
+  void SendLastStatus() const { SendStatus(monitors_, MakeStatus(), {}); }
 
   bool IsCheckDue() const { return clock_.now >= next_status_check_time_; }
   // Sends the status if the node's health has changed, or a repetition is due.
@@ -30,6 +30,7 @@ class StatusReporter {
   void MarkStopping();
 
  private:
+  NodeStatus MakeStatus() const;
   // Sends `status` after the reports that precede it.
   void SendStatus(const std::vector<PeerId>& monitors, const NodeStatus& status,
                   const std::vector<AwaitedNodes>& waits) const;

@@ -9,6 +9,8 @@
 #include "base/prefetch.h"
 #include "objects/records/read.h"
 #include "replication/catch_up/page_server.h"
+#include "replication/catch_up/record_installer.h"
+#include "replication/log/divergence.h"
 #include "replication/membership/copy_release.h"
 
 namespace kaskade {
@@ -50,8 +52,14 @@ void Group::HandleRow(const GroupRow& row) {
   if (!AddsToRow(replica_.row(), row)) return;
   const Term old_term = replica_.row().term;
   const VoterSet old_voters = replica_.row().voters;
+  const Epoch old_lineage = replica_.row().lineage;
+  has_followed_term_ |= replica_.HasHistory() && !MayHaveDiverged(replica_);
   replica_.MergeRow(row);
-  former_copy_check_.reset();
+  // A repeated check would quarantine the versions again that an operator has restored or discarded since.
+  if (former_copy_check_ && (!former_copy_check_->IsDone() || replica_.row().lineage != old_lineage ||
+                             NamesNode(replica_.row(), replica_.context.self.node)))
+    former_copy_check_.reset();
+  CheckFormerCopy();
   AnnouncePayloadFloor(replica_);
   const bool is_new_term = replica_.row().term != old_term;
   if (primary_ && !is_new_term && replica_.row().voters != old_voters) primary_->replicator.HandleVoterSwap();
@@ -200,7 +208,21 @@ bool Group::PrepareDeletion() {
   return former_copy_check_->IsDone();
 }
 
+bool Group::IsUnchecked() const {
+  if (former_copy_check_ && former_copy_check_->IsDone()) return false;
+  const GroupLog& log = replica_.log;
+  if (log.last().index == 0 && !IsRebuilding(log)) return false;
+  if (!replica_.HasHistory() && MayHoldForkedWrites(replica_)) return true;
+  return !has_followed_term_ && !NamesNode(replica_.row(), replica_.context.self.node);
+}
+
+void Group::CheckFormerCopy() {
+  has_followed_term_ |= replica_.HasHistory() && !MayHaveDiverged(replica_);
+  if (!NamesNode(replica_.row(), replica_.context.self.node) && IsUnchecked()) PrepareDeletion();
+}
+
 void Group::Sweep() {
+  CheckFormerCopy();
   replica_.log.ExpireResults();
   fence_.Sweep(replica_);
   copy_verifier_.Sweep();

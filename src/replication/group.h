@@ -50,10 +50,12 @@ class Group {
 
   void StartFence() { fence_.Start(replica_); }
 
-  // Call every GroupOptions::sweep_interval.
   // Rule Q. Call it when the primary has released this copy. Returns whether the copy holds nothing that must be
   // quarantined first. Otherwise it asks for the release again once that is so.
   bool PrepareDeletion();
+  // Rule Q: whether the copy may hold acknowledged writes that neither its group nor the quarantine has.
+  bool IsUnchecked() const;
+  // Call every GroupOptions::sweep_interval.
   void Sweep();
   TimePoint Poll();
   // Whether Poll must be called when the store's durable sequence advances.
@@ -88,6 +90,8 @@ class Group {
   enum class Disposition : uint8_t { kRun, kHold, kRefuse };
 
   void HandleOffer(Offer& offer);
+  // Compares an unchecked copy that the row omits without waiting for its release.
+  void CheckFormerCopy();
   void EndRole();
   void StartTerm(bool has_won_ballot);
   void HandleReport(Report&& report);
@@ -117,6 +121,7 @@ class Group {
   TimePoint held_deadline_ = kNever;
   bool has_disposition_changed_ = false;  // Classify may now give another result for a held request.
   bool follower_may_answer_ = false;
+  bool has_followed_term_ = false;  // Since the boot, its log has ended in the row's term.
   StagedBlobs staged_blobs_{replica_};
   CopyReporter copy_reporter_{replica_};
   CopyVerifier copy_verifier_{replica_};

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/heap_optional.h"
 #include "wire/monitor_messages.h"
 
 namespace kaskade {
@@ -80,6 +81,19 @@ struct MapSubscription {
   Epoch known_epoch = 0;
 };
 
+// Rule Q: what a node holds that may be the last copy of a write.
+struct QuarantineStatus {
+  bool HasSameCounts(const QuarantineStatus& other) const {
+    return version_count == other.version_count && unchecked_copy_count == other.unchecked_copy_count;
+  }
+  bool operator==(const QuarantineStatus&) const = default;
+
+  uint64_t version_count = 0;         // Without the truncated ones.
+  uint64_t unchecked_copy_count = 0;  // Copies of groups from which it may yet quarantine versions.
+  Incarnation incarnation = 0;
+  uint64_t clock_us = 0;  // Orders the statuses of one incarnation.
+};
+
 // Sent to every monitor when it changes, and every few seconds. From a node that is marked down, it asks to be marked
 // up.
 struct NodeStatus {
@@ -94,12 +108,14 @@ struct NodeStatus {
   std::vector<GroupHealth> groups;  // All that it leads.
   uint64_t store_id = 0;            // As in its BootRequest; for monitors that have lost their map.
   uint64_t boot_count = 0;
-  Epoch newest_row_version = 0;  // Above `map_epoch` if a peer's message carried a newer row or incarnation.
+  Epoch newest_row_version = 0;            // Above `map_epoch` if a peer's message carried a newer row or incarnation.
+  Extension<QuarantineStatus> quarantine;  // From cluster version 4, in place of a QuarantineReport.
 };
 
 // Asks a node to send its NodeStatus now.
 struct StatusRequest {
-  Epoch map_epoch = 0;  // Of the monitor.
+  Epoch map_epoch = 0;              // Of the monitor.
+  Extension<Epoch> override_epoch;  // MonitorState::override_epoch, in a request that precedes a map.
 };
 
 // Only release 34df209 sends it, and it is ignored.

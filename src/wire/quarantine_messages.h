@@ -52,7 +52,7 @@ struct QuarantineReply {
   Chunk chunk;
 };
 
-// Precedes each NodeStatus of a node that has quarantined versions, other than truncated ones.
+// Below cluster version 4, precedes each NodeStatus of a node that has quarantined versions, other than truncated ones.
 struct QuarantineReport {
   uint64_t version_count = 0;
 };

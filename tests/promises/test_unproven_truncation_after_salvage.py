@@ -8,7 +8,7 @@ import pytest
 from cluster.bulk_client import BulkClient
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.status_codes import OK
+from cluster.status_codes import CORRUPTED, OK
 from promises.faults import apply_faults, apply_monitor_faults, send_signal
 from promises.markers import requires_rounds
 from promises.stores import CAPACITY_BYTES, find_last_log_entry, list_segments, read_segments
@@ -23,7 +23,7 @@ def write_other_key(cluster, is_expired):
         time.sleep(1)
 
 
-def catch_up_and_salvage(cluster):
+def catch_up_and_salvage(cluster, keeps_proofs=True):
     """HOLDER installs a snapshot, and then loses all batches after its last entry for "victim"."""
     (path,) = list_segments(cluster, HOLDER)
     entry_offset = find_last_log_entry(path.read_bytes(), b"victim")
@@ -35,6 +35,8 @@ def catch_up_and_salvage(cluster):
     apply_faults(cluster, "kill", HOLDER, *OTHERS)
     content = path.read_bytes()
     zero_range(path, content.index(BATCH_MAGIC, entry_offset), len(content))
+    if not keeps_proofs:
+        (cluster.directory / f"node-{HOLDER}/data/commit-proofs").unlink()
     declare_others_lost(cluster)
 
 
@@ -69,7 +71,10 @@ def test_salvage_omits_a_truncated_write_of_a_replaced_key(start_cluster, kind, 
 def test_salvage_quarantines_a_put_when_no_trace_of_its_truncation_remains(start_cluster):
     cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     truncate_write_of_replaced_key(cluster, "put")
-    catch_up_and_salvage(cluster)
+    catch_up_and_salvage(cluster, keeps_proofs=False)
+    assert cluster.run("get", "victim", "-", check=False).returncode == CORRUPTED
+    proven = cluster.run_json("quarantine", "list", "victim")["versions"][0]
+    cluster.run("quarantine", "restore", "victim", "--version", proven["version"])
     assert read_value(cluster, "victim") == b"acknowledged-1"
     cluster.run("quarantine", "restore", "victim", "--as", "copy")
     assert cluster.get_object("copy") == b"never committed"

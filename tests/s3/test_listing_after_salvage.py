@@ -9,17 +9,8 @@ from cluster.bulk_client import BulkClient, run_requests
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory
-from cluster.test_quarantine import list_versions
 from promises.faults import apply_faults
 from s3.endpoint import Endpoint, get_outcome, has_upload_keys, run_gateway, start_upload
-
-
-def restore_unproven_objects(cluster, s3):
-    """Rule S: the last puts of a term are quarantined, not served, if garbage collection has removed their proof."""
-    for native_key, version in list_versions(cluster, "--prefix", ".s3/o/clips/").items():
-        assert version["cause"] == "unproven", version
-        if get_outcome(s3.head_object, Bucket="clips", Key=native_key.rpartition("/")[2]) == "404":
-            cluster.run("quarantine", "restore", native_key)
 
 
 @pytest.fixture(scope="module")
@@ -43,7 +34,6 @@ def salvaged_bucket(start_module_cluster):
     cluster.run("declare-lost", "--yes", "--timeout-s", 30)
     cluster.wait_until_clean()
     s3.create_bucket(Bucket="clips")
-    restore_unproven_objects(cluster, s3)
     return cluster, s3, keys
 
 

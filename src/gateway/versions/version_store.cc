@@ -5,6 +5,7 @@
 #include "gateway/legacy/open_upload_converter.h"
 #include "gateway/multipart/upload_keys.h"
 #include "gateway/runtime/task_group.h"
+#include "map/unresolved_version.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -158,7 +159,7 @@ Task<> PreserveNullVersion(Storage& storage, const VersionKeys& keys) {
     co_await storage.WaitBeforeAttempt(attempt);
     const std::optional<ObjectInfo> object = co_await storage.Head(keys.GetObjectKey());
     if (!object || IsPointer(*object)) co_return;
-    if (IsPlaceholder(*object)) {
+    if (IsPlaceholder(*object) || IsUnresolvedVersion(object->version)) {
       co_await storage.Delete(object->key, RequireVersion(object->version));
       continue;
     }

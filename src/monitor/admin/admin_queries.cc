@@ -12,6 +12,7 @@
 #include "map/map_limits.h"
 #include "map/quorum.h"
 #include "monitor/id_list.h"
+#include "monitor/quarantine_ledger.h"
 #include "monitor/upgrade_policy.h"
 #include "wire/admin_json.h"
 #include "wire/names.h"
@@ -109,7 +110,7 @@ json DescribeNodes(const ClusterView& view) {
                      {"target_bytes", static_cast<uint64_t>(std::min(target_bytes[node], double{kMaxCounter}))},
                      {"capacity_bytes", ledger.disk ? ledger.disk->capacity_bytes : 0},
                      {"primary_count", primary_counts[node]},
-                     {"quarantined_count", observation.quarantined_count},
+                     {"quarantined_count", GetQuarantineStatus(view.log.GetState(), view.reports, node).version_count},
                      {"used_bytes", observation.status.used_bytes},
                      {"available_bytes", observation.status.available_bytes}});
   }
@@ -297,7 +298,7 @@ json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epo
   result["full_group_count"] = full_group_count;
   uint64_t quarantined_count = 0;
   for (NodeId node = 0; node < map.nodes.size(); ++node)
-    quarantined_count += map.nodes[node].address.empty() ? 0 : view.reports.GetObservation(node).quarantined_count;
+    quarantined_count += GetQuarantineStatus(view.log.GetState(), view.reports, node).version_count;
   result["quarantined_count"] = quarantined_count;
   result["clean"] = health.IsClean() && health.is_map_store_ok && full_group_count == 0;
   result["degraded_group_count"] = health.serving_group_count - health.clean_group_count;
@@ -407,13 +408,8 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
 
 Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& nodes) {
   KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(view.log.GetState(), nodes));
-  for (const NodeId node : nodes) {
-    const uint64_t count = view.reports.GetObservation(node).quarantined_count;
-    if (count == 0 || view.GetMap().GetNode(node).weight == 0) continue;  // Weight 0: its store was declared lost.
-    return MakeError(StatusCode::kConditionFailed,
-                     "node {} holds {} quarantined versions; restore or discard them with `kaskade quarantine`", node,
-                     count);
-  }
+  for (const NodeId node : nodes)
+    KASKADE_RETURN_IF_ERROR(CheckQuarantineIsEmpty(view.log.GetState(), view.reports, node));
   std::vector<GroupId> groups;
   for (const GroupId group : view.GetMap().groups.GetIds()) {
     if (MayNeedFormerMember(view.reports, group)) groups.push_back(group);

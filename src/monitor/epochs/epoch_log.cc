@@ -71,6 +71,8 @@ void EpochLog::Commit(EpochRecord record, EpochStore::DoneCallback done) {
   KASKADE_CHECK(CanCommit());
   record.leader_index = options_.index;
   if (state_.map.epoch == 0) record.gaps = {{0, record.delta.epoch}};
+  if (IsOverriding() && state_.map.HasVersion(ClusterVersion::kServersAfter030))
+    record.override_epoch = record.delta.epoch;
   skip_draw_ = random_();
   created_epoch_ = record.delta.epoch;
   commit_done_ = std::move(done);

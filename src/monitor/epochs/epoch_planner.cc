@@ -10,6 +10,7 @@
 #include "monitor/placement/stand_in_policy.h"
 #include "monitor/placement/substitutes.h"
 #include "monitor/placement/target_policy.h"
+#include "monitor/quarantine_ledger.h"
 #include "monitor/upgrade_policy.h"
 
 namespace kaskade {
@@ -166,6 +167,7 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
   if (runs_background) background_deadline_ = kNever;
   const bool runs_policy = runs_background && clock_.now >= next_policy_time_;
   if (runs_policy && !is_boot_due) RecordDisks(*builder, reports_);
+  if (runs_policy || is_boot_due) RecordQuarantines(*builder, reports_);
   if (runs_policy) node_policy_.ApplyTimers(*builder);
   ReinstateReturnedStores(*builder);
   AppointPrimaries(*builder, reports_, options_);

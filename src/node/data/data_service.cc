@@ -233,6 +233,15 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   uint64_t GetQuarantinedCount() const override { return context_.quarantine.GetReportedCount(); }
 
+  uint64_t CountUncheckedCopies() const override {
+    const auto is_unchecked = [this](GroupId group) { return groups_.Find(group)->IsUnchecked(); };
+    return std::ranges::count_if(groups_.ids(), is_unchecked) +
+           std::ranges::count_if(unmapped_groups_, IsPlacementGroup, &StoredGroup::group) +
+           (context_.quarantine.IsCounting() ? 1 : 0);
+  }
+
+  void SetOverrideEpoch(Epoch epoch) override { context_.quarantine.SetOverrideEpoch(epoch); }
+
   Duration GetCopyLag() const override {
     TimePoint covered_time = context_.clock.now;
     for (const GroupHealth& health : groups_.health())

@@ -44,6 +44,10 @@ class DataService : public Actor, public TakeoverStarter {
 
   // Rule Q: returns the number of quarantined versions that `status` reports.
   virtual uint64_t GetQuarantinedCount() const = 0;
+  // Returns the number of copies whose versions may yet raise that number.
+  virtual uint64_t CountUncheckedCopies() const = 0;
+  // See Quarantine::SetOverrideEpoch.
+  virtual void SetOverrideEpoch(Epoch epoch) = 0;
 
   // Covers the groups that this node leads, in group order.
   virtual std::vector<AwaitedNodes> ListAwaitedNodes() const = 0;

@@ -78,7 +78,11 @@ bool CatchUp::HandlePage(const CatchUpReply& page, const PackedPayloads& payload
 
   verifier_.CollectUnlistedRecords(page);
   const RecordInstaller::Outcome outcome = installer_.InstallPage(page, payloads, verifier_.verify_only_index());
-  if (outcome == RecordInstaller::Outcome::kAwaitingQuarantine) state_ = State::kAwaitingQuarantine;
+  if (outcome == RecordInstaller::Outcome::kAwaitingQuarantine) {
+    state_ = State::kAwaitingQuarantine;
+    // It waits for a payload that is unreadable.
+    if (!replica_.context.quarantine.IsBusy()) next_request_time_ = replica_.now() + replica_.options().resend_interval;
+  }
   if (outcome != RecordInstaller::Outcome::kInstalled) return false;
   // The group waits for this primary, and the source already holds what does not fit here.
   if (urgent_ && has_skipped_records())

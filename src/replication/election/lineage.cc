@@ -21,6 +21,11 @@ std::optional<ObjectRecord> FindNewestRecord(const Replica& replica, LogIndex af
   return newest;
 }
 
+LogIndex FindHighestIndex(const Replica& replica) {
+  const std::optional<ObjectRecord> newest = FindNewestRecord(replica, replica.log.last().index);
+  return (newest ? newest->position : replica.log.last()).index;
+}
+
 std::optional<LogPosition> FindRecordPastLog(const Replica& replica) {
   const std::optional<ObjectRecord> newest = FindNewestRecord(replica, replica.log.last().index);
   if (!newest) return std::nullopt;
@@ -51,11 +56,6 @@ bool MustAdoptLineage(const Replica& replica, bool is_known_unstarted) {
   // This process has run since before the lineage, so it would remember an adoption.
   if (replica.context.incarnation.value() <= row.lineage || KASKADE_PLANTED_BUG("adopt_lineage_again")) return true;
   return replica.log.lineage() != kDamagedLineage && is_known_unstarted;
-}
-
-LogIndex FindHighestIndex(const Replica& replica) {
-  const std::optional<ObjectRecord> newest = FindNewestRecord(replica, replica.log.last().index);
-  return (newest ? newest->position : replica.log.last()).index;
 }
 
 void AdoptLineage(Replica& replica) {

@@ -12,6 +12,9 @@ namespace kaskade {
 std::optional<ObjectRecord> FindNewestRecord(const Replica& replica, LogIndex after_index,
                                              uint64_t max_term = UINT64_MAX);
 
+// Returns the highest index of the log and the records.
+LogIndex FindHighestIndex(const Replica& replica);
+
 // Returns the position through which an unfinished catch-up has copied the records, if that is past the end of the log.
 std::optional<LogPosition> FindRecordPastLog(const Replica& replica);
 

@@ -4,14 +4,18 @@
 
 #include "base/instrumentation.h"
 #include "map/retained_key.h"
+#include "map/unresolved_version.h"
 #include "replication/election/lineage.h"
 #include "replication/log/term_ends.h"
 #include "store/group_mark.h"
 #include "store/salvaged_position.h"
 #include "store/unproven_versions.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
+
+constexpr std::string_view kS3ObjectKeyPrefix = ".s3/o/";
 
 RequestPresence FindVersionInHistory(const GroupSnapshot& source, LogPosition position) {
   if (position.term == 0) return RequestPresence::kUnknown;  // A salvage has lost the term.
@@ -29,6 +33,48 @@ GroupSnapshot GetSourceHistory(const CatchUpReply& page) {
 
 QuarantineCause GetUnprovenCause(const ObjectRecord& version) {
   return LacksChecksum(version) ? QuarantineCause::kUnverified : QuarantineCause::kUnproven;
+}
+
+// Whether a read of its key has another answer if the unproven `version` was committed. `current` is the key's record.
+bool MakesKeyAmbiguous(const Replica& replica, const ObjectRecord& version,
+                       const std::optional<StoredObject>& current) {
+  // The gateways replicate or repair their other records, and no operator restores them.
+  const bool is_internal = !FindS3Prefix(version.key).empty() && !version.key.starts_with(kS3ObjectKeyPrefix);
+  if (is_internal || IsRetainedKey(version.key)) return false;
+  const LogEntry* entry = replica.log.FindUncommitted(version.key);
+  if (entry != nullptr && entry->index() >= version.position.index) return false;
+  if (!current) return version.kind == EntryKind::kPut;
+  return !IsUnresolvedVersion(current->record.position) && current->record.position.index < version.position.index &&
+         (version.kind == EntryKind::kPut || current->record.kind == EntryKind::kPut);
+}
+
+// Rule X commits the tail of an intact copy too. Returns false if `version` cannot become a record, since its payload
+// is lost, or another history has its index. Requires: the quarantine has secured it, which has verified its payload.
+bool CommitFinalEntry(Replica& replica, const ObjectRecord& version, const std::optional<StoredObject>& current) {
+  Store& store = replica.context.store;
+  QuarantineArea& area = replica.context.quarantine.GetArea(/*is_truncated=*/false);
+  const ObjectReference reference{MakeAddressedRecord(replica.context.map, replica.group, version).key,
+                                  version.position};
+  const std::optional<StoredObject> copy = area.FindVersion(reference);
+  if (!copy || copy->missing) return false;
+  const std::vector<ObjectRecord> next = store.ScanByIndex(replica.group, version.position.index - 1, 1);
+  if (!next.empty() && next.front().position.index == version.position.index &&
+      next.front().position != version.position)
+    return false;
+  store.InstallRecord(replica.group, version,
+                      /*replace_newer=*/current && IsUnresolvedVersion(current->record.position));
+  if (!store.Lookup(replica.group, version.key).value().missing) area.EraseVersion(reference);
+  return true;
+}
+
+// The clients of all releases fail the reads of a record with malformed metadata. Gateways fail those of an object
+// without metadata, and can still replace it.
+ObjectRecord MakeUnresolvedRecord(const std::string& key, LogPosition position) {
+  constexpr const char* kMalformedMetadata = "\x7f";
+  return {.position = position,
+          .kind = EntryKind::kPut,
+          .key = key,
+          .metadata = key.starts_with(kS3ObjectKeyPrefix) ? "" : kMalformedMetadata};
 }
 
 enum class Resolution : uint8_t { kPending, kSecured, kListed };
@@ -62,11 +108,28 @@ bool IsVersionListed(std::span<const ObjectRecord> page, const ObjectRecord& ver
 
 bool QuarantineUnprovenVersions(Replica& replica) {
   Quarantine& quarantine = replica.context.quarantine;
-  return !quarantine.GetArea(/*is_truncated=*/false).IsCopying() &&
-         ResolveUnprovenVersions(replica, 0, UINT64_MAX, [&](const ObjectRecord& version) {
-           return quarantine.SecureVersion(replica.group, version, GetUnprovenCause(version)) ? Resolution::kSecured
-                                                                                              : Resolution::kPending;
-         });
+  Store& store = replica.context.store;
+  if (quarantine.GetArea(/*is_truncated=*/false).IsCopying()) return false;
+  LogIndex last_index = 0;
+  bool is_secured = true;  // Also each earlier version, since those of one key must take effect in order.
+  return ResolveUnprovenVersions(replica, 0, UINT64_MAX, [&](const ObjectRecord& version) {
+    const std::optional<StoredObject> current = store.Lookup(replica.group, version.key);
+    is_secured &= quarantine.SecureVersion(replica.group, version, GetUnprovenCause(version));
+    if (WasInFinalLog(store, replica.group, version)) {
+      if (!is_secured) return Resolution::kPending;
+      if (CommitFinalEntry(replica, version, current)) return Resolution::kSecured;
+    }
+    const bool is_ambiguous = MakesKeyAmbiguous(replica, version, current);
+    if (is_ambiguous && current && current->record.kind == EntryKind::kPut)
+      is_secured &= quarantine.SecureVersion(replica.group, current->record, QuarantineCause::kUnproven);
+    if (!is_secured) return Resolution::kPending;
+    if (!is_ambiguous) return Resolution::kSecured;
+    if (last_index == 0) last_index = FindHighestIndex(replica);
+    ObjectRecord record = MakeUnresolvedRecord(version.key, {replica.row().lineage - 1, ++last_index});
+    record.modified_unix_us = std::max(version.modified_unix_us, current ? current->record.modified_unix_us : 0);
+    store.InstallRecord(replica.group, record, /*replace_newer=*/false);
+    return Resolution::kSecured;
+  });
 }
 
 bool MayHoldForkedWrites(const Replica& replica) {

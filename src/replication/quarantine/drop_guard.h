@@ -21,7 +21,9 @@ void EraseForkMark(Store& store, GroupId group);
 // Quarantines the unapplied entries of `replica`, which must drop them now, as forked.
 void QuarantineForkedTail(Replica& replica);
 
-// Rule S, before a lineage starts from `replica`. Returns false until all its unproven versions are quarantined.
+// Rule S, before a lineage starts from `replica`. Returns false until all its unproven versions are quarantined,
+// or committed as the tail of its log. A key that such a version may have changed becomes unresolved, and its proven
+// version is quarantined too.
 bool QuarantineUnprovenVersions(Replica& replica);
 
 // Compares one copy with the history of a source. Each `Secure` method returns whether the copy may drop those versions

@@ -18,6 +18,8 @@ void FormerCopyCheck::RequestTermEnds() {
 
 void FormerCopyCheck::HandleReply(const CatchUpReply& page) {
   if (guard_ || page.tag != tag_ || page.snapshot.lineage != replica_.row().lineage) return;
+  // A primary that has committed nothing in its term may lack a part of the history.
+  if (GetTerm(page.snapshot.applied) != replica_.row().term) return;
   source_ = page.snapshot;
   guard_.emplace(replica_, page);
 }

@@ -6,13 +6,13 @@
 
 namespace kaskade {
 
-// Rule Q for a copy that its node is about to delete. No catch-up compares such a copy with the group's history, so it
-// asks the primary for a first page, and quarantines all that the page's term ends do not prove. Valid for one row.
+// Rule Q for a copy that its node will delete. No catch-up compares such a copy with the group's history, so it
+// asks the primary for a first page, and quarantines all that the page's term ends do not prove.
 class FormerCopyCheck {
  public:
   explicit FormerCopyCheck(Replica& replica) : replica_(replica) {}
 
-  // Asks for the page, unless it has arrived. The caller repeats this with each confirmation of the release.
+  // Asks for the page, unless it has arrived. The caller repeats this periodically.
   void RequestTermEnds();
   void HandleReply(const CatchUpReply& page);
   // Checks one page of records. Returns the next deadline.

@@ -4,12 +4,17 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "kaskade/batch.h"
 #include "map/retained_key.h"
+#include "map/unresolved_version.h"
+#include "objects/records/read.h"
 #include "wire/client_messages.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
@@ -20,6 +25,7 @@ constexpr size_t kHexNumberSize = 16;
 constexpr size_t kKeySuffixSize = 1 + 2 * kHexNumberSize;
 constexpr Duration kSpacePollInterval = 100ms;
 constexpr Duration kExpiryPollInterval = 1s;
+constexpr Duration kReadRetryInterval = 500ms;
 
 // The metadata of a quarantine record.
 struct VersionHeader {
@@ -69,6 +75,19 @@ QuarantinedVersion ParseQuarantinedVersion(const StoredObject& stored) {
           .lacks_payload = stored.missing};
 }
 
+std::string ReplaceGroupLocalHash(std::string_view key, uint64_t hash) {
+  key.remove_prefix(kGroupLocalKeyPrefix.size());
+  key.remove_suffix(kKeyHashSize);
+  return MakeGroupLocalKey(key, hash);
+}
+
+// A group stores a group-local key with hash 0.
+ObjectRecord MakeAddressedRecord(const ClusterMap& map, GroupId group, ObjectRecord record) {
+  if (IsGroupLocalKey(record.key) && map.HasVersion(ClusterVersion::kUpgradedClients))
+    record.key = ReplaceGroupLocalHash(record.key, uint64_t{map.groups.GetTree().GetRange(group).first} << 32);
+  return record;
+}
+
 bool TakeReservedGroup(Store& store, GroupId group, std::vector<StoredGroup>& recovered_groups) {
   const auto stored = std::ranges::find(recovered_groups, group, &StoredGroup::group);
   if (stored == recovered_groups.end()) return false;
@@ -89,6 +108,8 @@ bool QuarantineArea::SecureVersion(GroupId group, const ObjectRecord& record, Qu
   if (KASKADE_PLANTED_BUG("drop_truncated_on_full_disk") && expires_ && !store_.HasCredit(SpaceUse::kPayload))
     return true;
   std::optional<StoredObject> stored = FindVersion({record.key, record.position});
+  if (!stored && abandoned_keys_.contains(MakeQuarantineKey({record.key, record.position}))) return true;
+  if (stored && !payload && unreadable_records_.contains(stored->record.position.index)) return false;
   // The group may have recovered the payload since the attempt to copy it.
   if (stored && stored->missing && stored->record.position.index <= secured_index_ &&
       (payload || HoldsPayload(store_, group, record))) {
@@ -120,12 +141,14 @@ bool QuarantineArea::SecureVersion(GroupId group, const ObjectRecord& record, Qu
 }
 
 bool QuarantineArea::NeedsPayload(GroupId group, std::optional<RequestId> blob) const {
+  const auto is_needed = [&](const ObjectRecord& stored) {
+    const QuarantinedVersion version = LocateVersion(stored);
+    return version.group == group && (!blob || version.record.blob == blob);
+  };
+  if (std::ranges::any_of(std::views::values(unreadable_records_), is_needed)) return true;
   if (missing_records_.empty() && !has_unscanned_records_) return false;
   const std::vector<ObjectRecord> records = store_.ScanMissing(group_, secured_index_, kMaxSearchedRecordCount);
-  return records.size() == kMaxSearchedRecordCount || std::ranges::any_of(records, [&](const ObjectRecord& stored) {
-           const QuarantinedVersion version = LocateVersion(stored);
-           return version.group == group && (!blob || version.record.blob == blob);
-         });
+  return records.size() == kMaxSearchedRecordCount || std::ranges::any_of(records, is_needed);
 }
 
 QuarantinedVersion QuarantineArea::LocateVersion(const ObjectRecord& stored) const {
@@ -145,6 +168,7 @@ void QuarantineArea::EraseVersion(const ObjectReference& version) {
 
 void QuarantineArea::EraseRecord(const ObjectRecord& stored) {
   if (stored.position.index <= scanned_index_) --version_count_;
+  if (unreadable_records_.erase(stored.position.index) != 0) abandoned_keys_.insert(stored.key);
   store_.EraseRecord(group_, stored.key);
   if (stored.blob) store_.ReleaseUnusedBlob(group_, *stored.blob);
 }
@@ -154,15 +178,21 @@ TimePoint QuarantineArea::StartStep() {
   if (is_step_running_) return kNever;
   const bool is_expiry_due =
       expires_ && version_count_ != 0 && clock_.unix_us >= oldest_index_ + ToMicroseconds(kTruncatedVersionLifetime);
+  if (missing_records_.empty() && !has_unscanned_records_ && clock_.now >= retry_time_)
+    std::ranges::copy(std::views::values(unreadable_records_), std::back_inserter(missing_records_));
   // A copy that waits for space must not keep the expired versions from freeing it.
   if (!is_expiry_due && !missing_records_.empty() && (!HasSpace() || store_.IsBacklogged()))
     return next_poll_time_ = clock_.now + kSpacePollInterval;
-  if (missing_records_.empty() && !has_unscanned_records_ && !is_expiry_due)
+  if (missing_records_.empty() && !has_unscanned_records_ && !is_expiry_due) {
+    if (!unreadable_records_.empty()) return next_poll_time_ = retry_time_;
     return next_poll_time_ = expires_ && version_count_ != 0 ? clock_.now + kExpiryPollInterval : kNever;
+  }
 
   is_step_running_ = true;
   if (is_expiry_due) {
     store_.PrefetchScan(group_, {.limit = kPageSize}, [this] { ExpireRecords(); });
+  } else if (unprobed_count_ != 0) {
+    ProbeInlinePayload();
   } else if (!missing_records_.empty()) {
     missing_records_.front().blob ? CopyBlob(0) : CopyInlinePayloads();
   } else {
@@ -172,7 +202,8 @@ TimePoint QuarantineArea::StartStep() {
 }
 
 void QuarantineArea::FinishStep() {
-  secured_index_ = missing_records_.empty() ? scanned_index_ : missing_records_.front().position.index - 1;
+  const LogIndex index = missing_records_.empty() ? scanned_index_ : missing_records_.front().position.index - 1;
+  secured_index_ = std::max(secured_index_, index);
   is_step_running_ = false;
   next_poll_time_ = {};
 }
@@ -213,19 +244,59 @@ void QuarantineArea::CopyInlinePayloads() {
     byte_count += stored.size;
   }
   store_.ReadPackedPayloads(source_group, std::move(objects), [this](const PackedPayloads& packed) {
+    std::vector<ObjectRecord> unread_records;
     for (const Bytes& payload : packed.SplitChunk()) {
-      ObjectRecord stored = std::move(missing_records_.front());
-      missing_records_.pop_front();
-      const std::optional<StoredObject> current = store_.Lookup(group_, stored.key);
-      if (payload.size() != stored.size || !current || current->record.position != stored.position) continue;
-      const uint32_t crc32c = ComputeCrc32c(payload.view());
-      if (crc32c != stored.crc32c && ParseQuarantinedVersion({stored}).cause != QuarantineCause::kUnverified) continue;
-      stored.crc32c = crc32c;
-      ++stored.position.term;
-      store_.InstallObject(group_, stored, /*replace_newer=*/true, payload);
+      if (payload.size() == missing_records_.front().size) {
+        InstallPayload(missing_records_.front(), payload);
+        DequeueRecord({});
+      } else {
+        unread_records.push_back(std::move(missing_records_.front()));
+        missing_records_.pop_front();
+      }
     }
+    unprobed_count_ = unread_records.size();
+    missing_records_.insert(missing_records_.begin(), unread_records.begin(), unread_records.end());
     FinishStep();
   });
+}
+
+void QuarantineArea::InstallPayload(ObjectRecord stored, const Bytes& payload) {
+  const std::optional<StoredObject> current = store_.Lookup(group_, stored.key);
+  if (!current || current->record.position != stored.position) return;
+  const uint32_t crc32c = ComputeCrc32c(payload.view());
+  if (crc32c != stored.crc32c && ParseQuarantinedVersion({stored}).cause != QuarantineCause::kUnverified) return;
+  stored.crc32c = crc32c;
+  ++stored.position.term;
+  store_.InstallObject(group_, stored, /*replace_newer=*/true, payload);
+}
+
+void QuarantineArea::ProbeInlinePayload() {
+  const QuarantinedVersion version = LocateVersion(missing_records_.front());
+  std::optional<StoredObject> source = store_.Lookup(version.group, version.record.key);
+  if (!source || source->record.position != version.record.position) source = {version.record, /*missing=*/true};
+  const bool lacks_checksum = version.cause == QuarantineCause::kUnverified;
+  store_.ReadPayload(version.group, *source, 0, UINT32_MAX, [this, lacks_checksum](Result<Chunk> chunk) {
+    --unprobed_count_;
+    if (chunk.ok()) InstallPayload(missing_records_.front(), chunk->data);
+    // Without a checksum, intact bytes yield kCorrupted too. The next ReadPackedPayloads returns them.
+    const bool may_be_intact = lacks_checksum && chunk.code() == StatusCode::kCorrupted;
+    DequeueRecord(may_be_intact ? Status(StatusCode::kUnavailable, {}) : chunk.status());
+    FinishStep();
+  });
+}
+
+void QuarantineArea::DequeueRecord(const Status& status) {
+  const ObjectRecord& stored = missing_records_.front();
+  const std::optional<StoredObject> current =
+      IsReadError(status.code()) ? store_.Lookup(group_, stored.key) : std::nullopt;
+  if (current && current->record.position == stored.position) {
+    KASKADE_COVER("quarantine: keep an unreadable payload in its group");
+    unreadable_records_[stored.position.index] = stored;
+    retry_time_ = clock_.now + kReadRetryInterval;
+  } else {
+    unreadable_records_.erase(stored.position.index);
+  }
+  missing_records_.pop_front();
 }
 
 void QuarantineArea::CopyBlob(uint64_t offset) {
@@ -267,28 +338,30 @@ void QuarantineArea::FinishBlobCopy(const Status& status) {
   const ObjectRecord& stored = missing_records_.front();
   if (status.ok()) store_.RepairPayload(group_, stored.key, stored.position, {});
   store_.ReleaseUnusedBlob(group_, *stored.blob);  // If the version was discarded meanwhile.
-  missing_records_.pop_front();
+  DequeueRecord(status);
   FinishStep();
 }
 
 bool Quarantine::SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
                                const std::optional<Bytes>& payload, bool ignores_space) {
-  // The record of a group-local key does not tell which hash addresses it, so nobody could restore it.
-  if (!record.ChangesKey() || IsGroupLocalKey(record.key)) return true;
-  // No client has written these records, or can restore them.
-  if (IsRetainedKey(record.key)) {
+  if (!record.ChangesKey() || (IsUnresolvedVersion(record.position) && !IsRetainedKey(record.key))) return true;
+  const bool is_group_local = IsGroupLocalKey(record.key) && map_.HasVersion(ClusterVersion::kUpgradedClients);
+  // Neither retained values nor the fences of the gateways hold a write that an operator could restore.
+  if (IsRetainedKey(record.key) || (is_group_local && !FindS3Prefix(record.key).empty())) {
     if (record.kind == EntryKind::kDelete) return true;
     cause = QuarantineCause::kTruncated;
   }
   const bool is_truncated = cause == QuarantineCause::kTruncated;
   if (is_truncated ? KASKADE_PLANTED_BUG("erase_truncated_entries") : KASKADE_PLANTED_BUG("erase_other_lineage"))
     return true;
-  return GetArea(is_truncated).SecureVersion(group, record, cause, payload, ignores_space);
+  return GetArea(is_truncated)
+      .SecureVersion(group, MakeAddressedRecord(map_, group, record), cause, payload, ignores_space);
 }
 
 bool Quarantine::SecureEntry(GroupId group, const LogEntry& entry, QuarantineCause cause, bool ignores_space) {
   // No truncation can wait, and it makes as much garbage as these versions need.
   ignores_space |= cause == QuarantineCause::kTruncated;
+  if (entry.record.position.term < override_epoch_) cause = QuarantineCause::kForked;
   bool is_secured = SecureVersion(group, entry.record, cause, entry.payload, ignores_space);
   for (const ObjectRecord& record : entry.GetSideRecords())
     is_secured &= SecureVersion(group, record, cause, std::nullopt, ignores_space);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +20,10 @@ inline constexpr Duration kTruncatedVersionLifetime = 7 * 24h;
 std::string MakeQuarantineKey(const ObjectReference& version);
 // Returns the version that the record `stored` of a quarantine group holds.
 QuarantinedVersion ParseQuarantinedVersion(const StoredObject& stored);
+// Returns the key with the name of the group-local `key`, and `hash`.
+std::string ReplaceGroupLocalHash(std::string_view key, uint64_t hash);
+// Returns `record` with the key by which a client addresses it in `group`.
+ObjectRecord MakeAddressedRecord(const ClusterMap& map, GroupId group, ObjectRecord record);
 
 // Removes `group` from `recovered_groups`, and returns whether it was there.
 bool TakeReservedGroup(Store& store, GroupId group, std::vector<StoredGroup>& recovered_groups);
@@ -39,7 +45,8 @@ class QuarantineArea {
   void Load(std::vector<StoredGroup>& recovered_groups);
 
   // Adds the version unless it is here, and returns whether it is secured, so that `group` may drop it. That holds once
-  // its payload is here or has proved unreadable. Without space, it adds the version only if `ignores_space`.
+  // its payload is here, or has proved absent or corrupt, or once the version is erased after a read error. Without
+  // space, it adds the version only if `ignores_space`.
   bool SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
                      const std::optional<Bytes>& payload, bool ignores_space);
   // Whether `blob` of `group`, or without it any payload of `group`, is still to be copied.
@@ -50,9 +57,10 @@ class QuarantineArea {
   // Starts one bounded step of background work, unless one runs. Returns the next deadline.
   TimePoint Poll() { return clock_.now < next_poll_time_ ? next_poll_time_ : StartStep(); }
 
-  // Whether a SecureVersion that has returned false would still do so.
+  // Whether a SecureVersion that has returned false would still do so, unless that waits for an unreadable payload.
   bool IsBusy() const { return IsCopying() || (is_awaiting_space_ && !HasSpace()); }
   bool IsCopying() const { return secured_index_ < last_missing_index_; }
+  bool IsCounting() const { return has_unscanned_records_; }
   GroupId group() const { return group_; }
   // It lags the additions, and the start, by the steps of Poll.
   uint64_t version_count() const { return version_count_; }
@@ -69,7 +77,12 @@ class QuarantineArea {
   void ExpireRecords();
   void EraseRecord(const ObjectRecord& stored);
   void CopyInlinePayloads();
+  void InstallPayload(ObjectRecord stored, const Bytes& payload);
+  // Finds out why the inline payload of the first of `missing_records_` was not read.
+  void ProbeInlinePayload();
   void CopyBlob(uint64_t offset);
+  // Removes the first of `missing_records_`, whose attempt has ended with `status`.
+  void DequeueRecord(const Status& status);
   // Ends the attempt on the first of `missing_records_`. It stays queued if `status` shows a shortage of space.
   void FinishBlobCopy(const Status& status);
 
@@ -82,10 +95,15 @@ class QuarantineArea {
   LogIndex last_index_ = 0;
   LogIndex last_missing_index_ = 0;  // Of those that SecureVersion has met.
   LogIndex scanned_index_ = 0;       // `version_count_` covers the records through it.
-  LogIndex secured_index_ = 0;       // The payloads through it are copied or unreadable.
+  LogIndex secured_index_ = 0;       // The payloads through it are copied, lost or in `unreadable_records_`.
   LogIndex oldest_index_ = 0;        // A lower bound.
   uint64_t version_count_ = 0;
   std::deque<ObjectRecord> missing_records_;  // Of the last page that was scanned.
+  // By index. A read error says nothing about the bytes, so their groups keep them, and the copy is repeated.
+  std::map<LogIndex, ObjectRecord> unreadable_records_;
+  std::set<std::string> abandoned_keys_;  // Of the records that were erased while they were unreadable.
+  TimePoint retry_time_;
+  size_t unprobed_count_ = 0;  // The first of `missing_records_` await ProbeInlinePayload.
   bool has_unscanned_records_ = false;
   bool is_step_running_ = false;
   bool is_awaiting_space_ = false;
@@ -97,6 +115,7 @@ class Quarantine {
  public:
   Quarantine(Store& store, const Clock& clock, const ClusterMap& map)
       : store_(store),
+        map_(map),
         reported_(store, clock, map, kQuarantineGroup, /*expires=*/false),
         truncated_(store, clock, map, kExpiringQuarantineGroup, /*expires=*/true) {}
 
@@ -118,9 +137,16 @@ class Quarantine {
     return reported_.NeedsPayload(group, blob) || truncated_.NeedsPayload(group, blob);
   }
   uint64_t GetReportedCount() const { return reported_.version_count(); }
+  // Whether that count is not final yet.
+  bool IsCounting() const { return reported_.IsCounting(); }
+  // Rule E5: an override in `epoch` may have abandoned acknowledged writes, so the truncated entries of earlier terms
+  // count as forked.
+  void SetOverrideEpoch(Epoch epoch) { override_epoch_ = epoch; }
 
  private:
   Store& store_;
+  const ClusterMap& map_;
+  Epoch override_epoch_ = 0;
   QuarantineArea reported_;
   QuarantineArea truncated_;
 };

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "kaskade/batch.h"
 #include "replication/group.h"
 #include "replication/log/divergence.h"
 
@@ -63,8 +64,10 @@ void QuarantineServer::ListVersions(PeerId sender, const QuarantineRequest& requ
 
 void QuarantineServer::LookUpRecord(PeerId sender, const QuarantineRequest& request) {
   if (context_.map.groups.empty()) return;
-  const ObjectReference& version = request.versions.front();
+  ObjectReference version = request.versions.front();
   const GroupId group = context_.map.GetGroupOfKey(version.key);
+  if (context_.map.HasVersion(ClusterVersion::kUpgradedClients) && IsGroupLocalKey(version.key))
+    version.key = ReplaceGroupLocalHash(version.key, 0);
   context_.store.Prefetch(group, version.key, [this, sender, group, version, tag = request.tag] {
     QuarantineReply reply{tag};
     const Group* copy = groups_.Find(group);
