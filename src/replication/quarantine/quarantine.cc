@@ -290,7 +290,6 @@ void QuarantineArea::DequeueRecord(const Status& status) {
   const std::optional<StoredObject> current =
       IsReadError(status.code()) ? store_.Lookup(group_, stored.key) : std::nullopt;
   if (current && current->record.position == stored.position) {
-    KASKADE_COVER("quarantine: keep an unreadable payload in its group");
     unreadable_records_[stored.position.index] = stored;
     retry_time_ = clock_.now + kReadRetryInterval;
   } else {
