@@ -15,7 +15,7 @@ It could also stage bytes under a gateway's next ID.
 | Its record was replaced | If that record's key is permitted. The store keeps the key with the released blob. |
 | It is not written yet | Unless its sequence is 2^48 or more, from where gateways and admins number their requests |
 
-A client cannot stage or write under such a sequence, and no voter confirms a blob that a record already uses. The feed hides the tombstones of released blobs. A read is relayed to a former member only for a record's own key.
+A client cannot stage or write under such a sequence, and no voter confirms a blob that a record already uses. The feed hides the tombstones of released blobs. A former member checks a relayed read in the same way. A first version relayed only the reads of a current record, which cut the relayed download of a replaced object.
 
 **Wrong guess.** The first plan tested the gateway bit of the blob's client ID, as [the role's design](../gateway-role.md) suggests. But a request ID has 64 random bits of its own, and half of all stored native blobs have that bit.
 No client has ever reached the sequence 2^48.

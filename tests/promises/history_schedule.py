@@ -172,6 +172,8 @@ class HistorySchedule:
             self.deployment.restore_disk(name)
         elif damage == "wipe":
             shutil.rmtree(directory, ignore_errors=True)
+            directory.mkdir()
+            (directory / "replacement").touch()
         else:
             for path in directory.glob("witness-*" if damage == "witness" else "segments/*"):
                 size = path.stat().st_size

@@ -19,6 +19,13 @@ bool IsClientRead(PeerId sender, const PayloadRequest& request) {
   return sender.role != Role::kNode || request.header.row_version != RowVersion{};
 }
 
+// Returns whose rights apply. A former member checks a relayed read of a native key as that of a native client.
+PeerId GetReader(PeerId sender, const ClusterMap& map, const PayloadRequest& request) {
+  constexpr PeerId kNativeClient = {Role::kClient, 0};
+  const bool is_relayed = sender.role == Role::kNode && IsClientRead(sender, request);
+  return is_relayed && !request.key.empty() && MayAccessKey(kNativeClient, map, request.key) ? kNativeClient : sender;
+}
+
 // The receiver concludes from kPayloadMissing that the data is lost, so a read that has merely failed gets another
 // code.
 ReplyCode ToReplyCode(StatusCode code, bool is_client_read) {
@@ -41,7 +48,8 @@ void RunWhenCached(Store& store, GroupId group, std::string_view key, Task task)
 }  // namespace
 
 void PayloadServer::HandlePayloadRequest(PeerId sender, const PayloadRequest& request) {
-  if (request.blob && IsRestricted(sender, context_.map)) return SendBlobIfPermitted(sender, request, *request.blob);
+  if (request.blob && IsRestricted(GetReader(sender, context_.map, request), context_.map))
+    return SendBlobIfPermitted(sender, request, *request.blob);
   IsPacedRequest(sender, request) ? Enqueue(sender, request) : SendPayload(sender, request);
 }
 
@@ -57,9 +65,12 @@ void PayloadServer::SendBlobIfPermitted(PeerId sender, const PayloadRequest& req
       group->replica().download_time = context_.clock.now;
       const std::optional<StoredObject> stored =
           request.key.empty() ? std::nullopt : context_.store.Lookup(group_id, request.key);
-      if (stored && stored->record.blob == blob) return SendPayload(sender, request);
-      // A former holder would send the blob to this node without a check.
-      if (MayReadBlob(context_, sender, group_id, blob)) return SendPayload(sender, request, /*may_relay=*/false);
+      if ((stored && stored->record.blob == blob) ||
+          MayReadBlob(context_, GetReader(sender, context_.map, request), group_id, blob)) {
+        PayloadRequest checked = request;
+        if (checked.key.empty()) checked.key = "-";  // Any native key makes a former member check it too.
+        return SendPayload(sender, checked);
+      }
     }
     context_.network.Send(sender, PayloadReply{groups_.MakeReplyHeader(request.header, ReplyCode::kPayloadMissing)});
   };
@@ -118,17 +129,16 @@ void PayloadServer::PrefetchAndSendPayload(PeerId sender, const PayloadRequest& 
   });
 }
 
-void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request, bool may_relay) {
+void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
   if (context_.HasTooManyPendingReads()) {
     return context_.network.Send(sender, PayloadReply{groups_.MakeReplyHeader(request.header, ReplyCode::kOverloaded)});
   }
   ++context_.pending_reads;
-  const auto send_reply = [this, sender, may_relay, request = request](Result<Chunk> chunk) {
+  const auto send_reply = [this, sender, request = request](Result<Chunk> chunk) {
     --context_.pending_reads;
     if (!chunk.ok() && IsPacedRequest(sender, request)) pacer_.RefundServedBytes(request.length);
     const ReplyCode code = ToReplyCode(chunk.code(), IsClientRead(sender, request));
-    if (code == ReplyCode::kPayloadMissing && sender.role != Role::kNode && may_relay)
-      return relay_.HandleMiss(sender, request);
+    if (code == ReplyCode::kPayloadMissing && sender.role != Role::kNode) return relay_.HandleMiss(sender, request);
     PayloadReply reply{groups_.MakeReplyHeader(request.header, code)};
     if (chunk.ok()) {
       ++context_.counters.payload_reads;

@@ -36,9 +36,9 @@ class PayloadServer {
   TimePoint ServeRecoveryQueue();
   void Refuse(const QueuedRequest& queued);
   void PrefetchAndSendPayload(PeerId sender, const PayloadRequest& request);
-  // For a restricted `sender`.
+  // For a read of a native client, which may be relayed.
   void SendBlobIfPermitted(PeerId sender, const PayloadRequest& request, RequestId blob);
-  void SendPayload(PeerId sender, const PayloadRequest& request, bool may_relay = true);
+  void SendPayload(PeerId sender, const PayloadRequest& request);
   void ReadInlineRange(const PayloadRequest& request, Store::ReadCallback done);
   void SendInlinePayloads(PeerId sender, RecoveryRequest&& request);
 
