@@ -33,6 +33,18 @@ The command's thread blocks on the quarantines, and the gateway's coroutines run
 | 4 of 220 | A delete of the version `null` and a later put of an unversioned key are under two native keys. The restore applied the put and then the older delete (`test_put_after_a_delete_of_the_null_version_is_restored`). |
 | 1 of 100 | A lifecycle rule deleted a version between the restore of its part and the read-back, which failed the command |
 
+The campaign itself was wrong in 3 of 200 rounds: it expected a clean cluster although the survivor had a part's record without its payload. It now goes on to the disk's return then, which supplies the payload.
+
+## Cost
+
+Three alternating runs on a loaded machine, with 3 nodes on tmpfs:
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Restore of 500 objects of 1,000 bytes | 0.81, 0.98, 1.24 s | 1.35, 1.99, 1.93 s |
+| Restore of a multipart object of 64 MiB | 0.76, 0.97, 1.04 s | 0.79, 1.08, 1.17 s |
+| Delete of an absent key in a restarted group | 0.31, 0.27, 0.27 ms | 0.41, 0.94, 0.37 ms |
+
 ## What stays open
 
 - A quarantine has only the newest record of each key. If a lost history deleted an object, enabled versioning and then wrote the key, the delete is in no quarantine, and the object stays as the version `null`.

@@ -149,11 +149,13 @@ def destroy_voters(cluster, workload, generator):
     if stale_node is None:
         cluster.wait_until_clean()
     print(f"{lost_nodes=} {stale_node=}")
-    declare_nodes_lost(cluster, lost_nodes, stale_node)
+    plan = declare_nodes_lost(cluster, lost_nodes, stale_node)
     targets = [f"node:{node}" for node in lost_nodes]
     cluster.run("drain", *targets)
-    cluster.wait_until_clean()
-    cluster.run("remove", *targets)
+    # A survivor may have a record without its payload. Then its group is not clean until a disk returns.
+    if not any(group["survivor"] and group["survivor"]["missing_count"] for group in plan["groups"]):
+        cluster.wait_until_clean()
+        cluster.run("remove", *targets)
     return lost_nodes
 
 
@@ -200,7 +202,7 @@ def test_runbooks_recover_every_acknowledged_version(start_cluster, generator):
         workload.send_requests(generator.choice((0, 10, 30)))
         wait_until(lambda: all("Uploads" not in s3.list_multipart_uploads(Bucket=name) for name in BUCKETS), "expiry")
         if generator.random() < 0.25:
-            cluster.run("split", cluster.run_json("locate", f"s3://versioned/{KEYS[0]}")["group"])
+            cluster.run("split", "--force", cluster.run_json("locate", f"s3://versioned/{KEYS[0]}")["group"])
         conflicts = collections.defaultdict(dict)
         for node in generator.sample(lost_nodes, generator.choice((1, 1, 2))):
             return_disk(cluster, node)

@@ -46,12 +46,17 @@ def list_voters(cluster, key):
 
 
 def declare_nodes_lost(cluster, lost_nodes, stale_node=None):
-    """Kills `lost_nodes`, starts the stopped `stale_node`, and restarts their groups."""
+    """Kills `lost_nodes`, starts the stopped `stale_node`, and restarts their groups. Returns the plan."""
     apply_faults(cluster, "kill", *lost_nodes)
     if stale_node is not None:
         apply_faults(cluster, "restart", stale_node)
-    command = ("declare-lost", *(f"node:{node}" for node in lost_nodes), "--yes")
-    wait_until(lambda: cluster.run(*command, check=False).returncode == 0, "declare-lost succeeds")
+    command = ("declare-lost", *(f"node:{node}" for node in lost_nodes), "--yes", "--json")
+
+    def declare_lost():
+        result = cluster.run(*command, check=False)
+        return result.returncode == 0 and json.loads(result.stdout)
+
+    return wait_until(declare_lost, "declare-lost succeeds")
 
 
 @contextlib.contextmanager
