@@ -5,10 +5,9 @@ import shutil
 
 import pytest
 
-from cluster.bulk_client import BulkClient
 from cluster.harness import wait_until
 from cluster.releases import requires_release, upgrade_monitors
-from cluster.status_codes import CORRUPTED, NOT_FOUND, OK
+from cluster.status_codes import CORRUPTED, NOT_FOUND
 from promises.faults import apply_faults
 from promises.stores import CAPACITY_BYTES, collect_segments, list_segments
 from promises.test_salvaged_journal_gap import BATCH_MAGIC, HOLDER, OTHERS, declare_others_lost, zero_range
@@ -94,14 +93,12 @@ def test_proof_of_a_term_outlives_the_segment_that_held_it(start_cluster):
         cluster.run("rm", key)
         del values[key]
     restart_node(cluster, OTHERS[0])
-    with BulkClient(cluster) as client:
-
-        def are_later_segments_removed():
-            assert all(client.put_object(b"garbage", bytes(120_000)) == OK for _ in range(200))
-            restart_node(cluster, HOLDER)  # A collected segment stays as a spare until a start.
-            return not path.with_name("00000002").exists()
-
-        wait_until(are_later_segments_removed, "garbage collection removes the second segment")
+    for _ in range(20):
+        cluster.put_object("garbage", bytes(120_000))
+    cluster.wait_until_clean()
+    apply_faults(cluster, "fill-disk", HOLDER)  # Garbage collection then takes every segment with garbage.
+    wait_until(lambda: not path.with_name("00000002").exists(), "garbage collection removes the second segment", 20)
+    apply_faults(cluster, "heal", HOLDER)
     assert path.exists()
     lose_index_and_other_copies(cluster)
     assert {key: cluster.get_object(key) for key in values} == values
