@@ -1,0 +1,52 @@
+"""A consumer that crashes between a line and the cursor after it still learns that the line's object is gone."""
+
+import json
+
+import pytest
+
+from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from promises.test_index_after_loss import restore_site, save_site
+from s3.test_clock_step_after_purge import purge_tombstones
+
+pytestmark = pytest.mark.long
+
+CAUSE = "no cursor records a line before that line is printed"
+
+
+def consume_changes(cluster, crashes_after_put=False):
+    """Stores each cursor line, as the mirror does. Returns the kinds of the other lines."""
+    cursor_path, kinds = cluster.directory / "cursor", []
+    output = cluster.run("changes", "key", "--json", "--print-cursor", "--cursor", cursor_path).stdout
+    for change in map(json.loads, output.splitlines()):
+        if change["change"] == "cursor":
+            cursor_path.write_text(change["cursor"])
+            continue
+        kinds.append(change["change"])
+        if crashes_after_put and change["change"] == "put":
+            break
+    return kinds
+
+
+@parametrize_trigger(mark_known_issue(CAUSE))
+def test_restore_that_loses_a_shown_put_is_reported(start_cluster, has_trigger):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.put_object("other", b"value")
+    assert consume_changes(cluster) == []
+    save_site(cluster)
+    cluster.put_object("key", b"value")
+    assert consume_changes(cluster, crashes_after_put=has_trigger) == ["put"]
+    restore_site(cluster)
+    cluster.wait_until_clean()
+    assert cluster.run("ls").stdout.split() == [b"other"]
+    assert_promise("loss" in consume_changes(cluster), "the consumer keeps a lost object, and knows of no loss")
+
+
+@parametrize_trigger(mark_known_issue(CAUSE))
+def test_delete_after_an_interrupted_first_run_is_reported(start_cluster, has_trigger):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.put_object("key", b"value")
+    assert consume_changes(cluster, crashes_after_put=has_trigger) == ["put"]
+    cluster.run("rm", "key")
+    purge_tombstones(cluster)
+    kinds = consume_changes(cluster)
+    assert_promise({"delete", "rescan"} & set(kinds), f"the consumer keeps a deleted object after the lines {kinds}")
