@@ -20,7 +20,7 @@ An S3 object's has no metadata instead, a state that gateways already list, refu
 
 **Failed attempts.**
 
-- With the unresolved keys alone, eight tests failed whose truncated puts a salvage used to omit by luck. The file is now also written after a truncation, and proves which entries a later term has replaced.
+- With the unresolved keys alone, nine test cases failed whose truncated puts a salvage used to omit by luck. The file is now also written after a truncation, and proves which entries a later term has replaced.
 - The new proofs made a tail count as sound although later batches were lost, and that tail hid the group's newer survivors (`SortTest.SalvageFindsWholeRecordsInSortedSegments`). A damaged group now always gives up such a tail.
 - Rejected: a record with a missing payload. It keeps the group unclean, and `head` would answer.
 
@@ -28,6 +28,6 @@ An S3 object's has no metadata instead, a state that gateways already list, refu
 A key whose newest record is destroyed altogether still has an older value.
 
 **Cost.** Two syncs on the maintenance thread for each checkpoint that removes a journal segment, and after a truncation, for a file of at most about 30 bytes for each group and term. An apply compares one more term.
-An upgraded node copies the survivors of 0.2.0 once, at the scrub's rate.
+An upgraded node copies the survivors of 0.2.0 once, at the scrub's rate. None of this was timed.
 
 **Tests.** `tests/promises/test_salvage_proofs.py`, and `test_salvaged_old_survivors.py` and `tests/s3/test_listing_after_salvage.py` with their earlier assertions.
