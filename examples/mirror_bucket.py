@@ -37,6 +37,7 @@ MIGRATIONS = [
     """CREATE TABLE IF NOT EXISTS objects (bucket, bucket_id, key, hash, version, state, PRIMARY KEY (bucket_id, key));
     CREATE INDEX IF NOT EXISTS by_hash ON objects (hash);
     CREATE INDEX by_key ON objects (key);
+    CREATE INDEX obsolete_keys ON objects (key) WHERE state = -1;
     ALTER TABLE objects ADD etag DEFAULT '';  -- NULL until the upload of `version` has ended; empty if unknown.
     ALTER TABLE objects ADD modified_unix_us;  -- NULL if the key's times may decrease, as with versioning.
     ALTER TABLE objects ADD shown_version;
@@ -169,11 +170,20 @@ class Mirror:
         elif change["change"] == "put":
             self.execute(f"UPDATE objects SET state = {CURRENT} WHERE {IS_ROW} AND state = {UNCONFIRMED}", change)
             is_survivor = self.execute("SELECT 1 FROM loss_scans WHERE :hash BETWEEN first_hash AND last_hash", change)
+            # A later rescan shows a survivor again, and it is then no new write either.
+            is_survivor += self.execute(f"SELECT 1 FROM tasks WHERE {IS_ROW} AND json_extract(change, '$.is_survivor')"
+                                        " AND json_extract(change, '$.version') = :version", change)
             self.add_task("put", change | {"is_survivor": bool(is_survivor)})
         elif row is not None:
             self.add_task("delete", change)
         else:
             self.execute(f"DELETE FROM tasks WHERE {IS_ROW}", change)
+            self.retry_obsolete_rows("key = :key", change)
+
+    def retry_obsolete_rows(self, condition: str, change: Change) -> None:
+        """The object that was to replace such a row may be gone without a line for its put."""
+        for row in self.execute(f"SELECT * FROM objects WHERE state = {OBSOLETE} AND {condition}", change):
+            self.add_task("delete", dict(row))
 
     def is_newer(self, change: Change, row: sqlite3.Row) -> bool:
         """Whether `change` is proven to follow all that the target may hold for `row`."""
@@ -190,6 +200,7 @@ class Mirror:
         return row["state"] == KEPT and version > parse_version(row["shown_version"] or "0.0")
 
     def end_scan(self, scan: Change) -> None:
+        self.retry_obsolete_rows("TRUE", scan)
         for row in self.execute(f"SELECT * FROM objects WHERE {IS_IN_RANGE} AND state = {UNCONFIRMED}", scan):
             self.add_task("delete", dict(row))
         has_task = "(bucket_id, key) IN (SELECT bucket_id, key FROM tasks)"

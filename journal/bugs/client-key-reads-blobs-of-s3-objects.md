@@ -20,6 +20,8 @@ A client cannot stage or write under such a sequence, and no voter confirms a bl
 **Wrong guess.** The first plan tested the gateway bit of the blob's client ID, as [the role's design](../gateway-role.md) suggests. But a request ID has 64 random bits of its own, and half of all stored native blobs have that bit.
 No client has ever reached the sequence 2^48.
 
+**Second round.** An independent model tester of the fix read the objects of 0.3.0 again after a split, through a sibling without blob records. The store denied that such a group had any complete blob, but read the shared files. That shortcut now applies only to a group that was never forked.
+
 **What remains.** The blobs of an earlier release's gateway have low sequences. One whose ID is known is readable before its write, until that gateway is upgraded. It is also readable for the seconds after its replacement, on a node that has restarted in them.
 
 **Cost.** One lookup of the key for each chunk that a native client reads, which reads the index at most once. Four more bytes in each request result of a gateway, and in each record with a blob.

@@ -10,3 +10,5 @@ The name is percent-encoded in a redirect, and its quotes in `Content-Dispositio
 **Cost.** A policy with an exact condition on a field that has the variable now compares the file's name, as for `key`.
 
 **Test.** `tests/s3/test_form_file_names.py`.
+
+**Regression.** The first fix ended a value at any quote before a semicolon, also an escaped one, and so stored `say "hi"; take 2.mp4` under an empty name. An independent model tester of the fix found it. The first unescaped quote now has precedence.

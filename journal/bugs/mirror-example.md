@@ -12,6 +12,8 @@ Found by an independent model tester of the change feed, with seven scripts agai
 
 **Fix.** One invariant: the table never shows an older version than the target may hold. A row is committed before its upload, with a null ETag until the upload ends. Changes become rows of a task table, which is committed before the cursor, so a task can fail alone and be retried by any later run. A row in a lost range is replaced only by a change that is proven later: a higher version, a later time, or a version above the one that the source showed in the scan. The last two matter after a restore of the site, where new writes have lower terms than the lost ones. After a loss the mirror reads the first byte of each part. Headers pass around boto3, in a handler that signs their bytes.
 
+**Second round.** An independent model tester of this fix found two gaps. A plain rescan after the loss replaced the refused task of an earlier bucket's object with one that was allowed to run, so a task now keeps that refusal while its version is the same. And a lagging mirror waited for a put of a recreated bucket that the stream never showed, so any delete of that key, and the end of any scan, now retry its delete.
+
 **Rejected.** Committing the table after each upload leaves the same window, only shorter. Skipping a failed object would lose it, since the cursor moves on.
 
 **Tests.** `tests/s3/test_second_site_after_loss.py`.

@@ -30,6 +30,6 @@ Five more fault tests then still hung: after a power cut of everything, they des
 **Cost.** Availability: if a voter's disk is replaced while another voter cannot prove its own intact, as after a site's power cut, and the new disk is not marked as a replacement, the group needs `declare-lost` or `trust-disks`. It served by itself before, wrongly if a disk had been rolled back.
 `declare-lost` starts a term in each group that still has the lost node as a voter.
 
-**Open.** A primary that retains the value before a lost write takes a replaced voter's silence for a denial, and goes on without the copy. The key is then unreadable, never wrong, but `restore-previous` has nothing.
+**Open.** Generation 0 starts no lineage, so the writes of a given-up disk that returns after all are only `truncated`, as an independent model tester of this fix showed. `declare-lost` should restart a group that reports the wait, as `trust-disks` does. A `replacement` file that an operator creates beneath an unmounted mount point ends the wait at each later start without the disk. A primary that retains the value before a lost write takes a replaced voter's silence for a denial, and goes on without the copy. The key is then unreadable, never wrong, but `restore-previous` has nothing.
 
 **Tests.** `tests/promises/test_unmounted_voter.py`, `RollbackTest.VoterWhoseNodeHasAnotherStoreIsAwaited`, and the planted bug `empty_disk_ends_wait`. `RollbackTest.VoterWhoseStoreIsGoneIsNotAwaited` asserted the bug; its successor gives the store up first.

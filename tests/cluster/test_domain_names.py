@@ -8,7 +8,7 @@ from cluster.status_codes import INVALID_ARGUMENT
 
 def test_invisible_characters_around_a_name_are_ignored(deployment):
     nodes = range(10, 14)
-    for node, pattern in zip(nodes, ["{}\r", "{} ", "\ufeff{}\r\n", " {}\u00a0"]):
+    for node, pattern in zip(nodes, ["{}\r", "{} ", "\ufeff{}\r\n", " \u202f{}\u00a0\u3000"]):
         deployment.start_node(node, "--host", pattern.format("machine"), rack=pattern.format("r0"))
 
     def get_added_nodes():

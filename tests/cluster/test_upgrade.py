@@ -107,6 +107,7 @@ def test_rolling_upgrade_under_load_from_old_and_new_clients(select_release):
             select_release("new")
             result = deployment.run("finish-upgrade", stdin=b"finish\n")
             assert b"No client or gateway of release 0.2.0 is connected" in result.stderr, result
+            assert get_cluster_version(deployment) >= 3
             wait_until(lambda: get_cluster_version(deployment) == 4, "cluster version 4")
         assert_objects_are_usable(deployment)
         deployment.run("split", "--all", "--force")

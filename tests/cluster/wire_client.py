@@ -81,8 +81,8 @@ class WireClient:
     def read_feed_page(self) -> bytes:
         return self.exchange_frames(CONTROL_CHANNEL, encode_fields(FEED_PAGE_REQUEST, 1, 1, *[0] * 7, 256, 0, 0))
 
-    def read_blob(self, key: bytes, blob: Fields, length: int) -> bytes:
-        request = encode_fields(PAYLOAD_REQUEST, 1, 0, 0, key, 0, 0, 1, *blob, 0, length)
+    def read_blob(self, key: bytes, blob: Fields, length: int, group: int = 0) -> bytes:
+        request = encode_fields(PAYLOAD_REQUEST, 1, group, 0, key, 0, 0, 1, *blob, 0, length)
         return self.exchange_frames(BULK_CHANNEL, request)
 
     def stage_blob(self, blob: Fields, data: bytes) -> int:

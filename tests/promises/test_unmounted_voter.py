@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from cluster.harness import wait_until
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import UNAVAILABLE
 from promises.clients import NativeClient, create_payload
 from promises.faults import apply_faults, apply_monitor_faults, wait_for_awaited_nodes
@@ -34,16 +35,20 @@ def cut_power_after_put(cluster, rolls_back):
     return holder
 
 
+def mount_disk(cluster, holder):
+    apply_faults(cluster, "stop", holder)
+    (cluster.directory / f"node-{holder}/data").rename(cluster.directory / "temporary-store")
+    (cluster.directory / "unmounted").rename(cluster.directory / f"node-{holder}/data")
+    apply_faults(cluster, "restart", holder)
+
+
 def test_group_waits_for_the_unmounted_disk(start_cluster):
     cluster = start_cluster(groups=1, index_servers=0)
     holder = cut_power_after_put(cluster, rolls_back=True)
     assert cluster.run("get", "key", "-", "--timeout-s", 2, check=False).returncode == UNAVAILABLE
     wait_for_awaited_nodes(cluster, [holder])
     assert f"previous disk of node {holder}" in cluster.run("explain", 0).stdout.decode()
-    apply_faults(cluster, "stop", holder)
-    (cluster.directory / f"node-{holder}/data").rename(cluster.directory / "temporary-store")
-    (cluster.directory / "unmounted").rename(cluster.directory / f"node-{holder}/data")
-    apply_faults(cluster, "restart", holder)
+    mount_disk(cluster, holder)
     assert cluster.get_object("key") == create_payload(NEW_VALUE)
     cluster.wait_until_clean()
 
@@ -70,3 +75,22 @@ def test_replacement_disk_ends_the_wait(start_cluster):
     cluster.replace_disk(holder)
     assert cluster.get_object("key") == create_payload(NEW_VALUE)
     cluster.wait_until_clean()
+
+
+@pytest.mark.parametrize("command", [
+    "trust-disks",
+    pytest.param("declare-lost", marks=mark_known_issue("giving up an awaited store starts no lineage")),
+])
+def test_put_of_a_disk_that_returns_after_the_command_is_quarantined(start_cluster, command):
+    cluster = start_cluster(groups=1, index_servers=0)
+    holder = cut_power_after_put(cluster, rolls_back=True)
+    wait_for_awaited_nodes(cluster, [holder])
+    cluster.run(command, "--yes")
+    cluster.wait_until_clean()
+    mount_disk(cluster, holder)
+
+    def list_quarantine(*options):
+        return cluster.run("quarantine", "list", *options).stdout
+
+    wait_until(lambda: b"key " in list_quarantine() + list_quarantine("--truncated"), "the put is kept")
+    assert_promise(b"key " in list_quarantine(), list_quarantine("--truncated"))

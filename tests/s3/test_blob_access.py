@@ -113,3 +113,16 @@ def test_put_needs_decodable_metadata(cluster, metadata):
         assert [client.stage_blob((777, 1), DATA) for client in clients] == [wire_client.OK] * 3
         assert clients[0].put_blob(b"key", (777, 1), DIGEST, metadata) == wire_client.INVALID
     assert cluster.run("ls").stdout == b""
+
+
+def test_blob_is_not_readable_through_a_sibling_group(cluster):
+    body = os.urandom(BODY_SIZE)
+    cluster.put_object("owner", body)
+    blob = find_blob(cluster, body)
+    cluster.run("split", "--all", "--force")
+    cluster.wait_until_clean()
+    group = cluster.run_json("locate", "owner")["group"]
+    sibling = next(other for index in range(100) if (other := cluster.run_json("locate", index)["group"]) != group)
+    with contextlib.closing(WireClient(cluster.directory, 0, cluster.get_node_status(0)["address"])) as client:
+        assert body[:100] in client.read_blob(b"owner", blob, 100, group)
+        assert get_reply_code(client.read_blob(b"", blob, 100, sibling)) == wire_client.PAYLOAD_MISSING

@@ -23,7 +23,7 @@ def list_keys(s3, bucket):
 @pytest.mark.parametrize("file_name, expected", [
     (r'"C:\Data\scan.pdf"', "scan.pdf"), (r'"C:\\Data\\scan.pdf"', "scan.pdf"), (r'"a\"b.txt"', 'a"b.txt'),
     (r'"directory\"', ""), ('"a; b=c.txt" ; size=7', "a; b=c.txt"), ("plain.txt", "plain.txt"),
-    ('"${filename}"', "${filename}"),
+    ('"${filename}"', "${filename}"), (r'"say \"hi\"; take 2.mp4"', 'say "hi"; take 2.mp4'),
 ])
 def test_key_gets_the_last_component_of_the_name(endpoint, s3, bucket, file_name, expected):
     assert post_as_browser(endpoint, s3, bucket, {}, file_name)[0] == 204

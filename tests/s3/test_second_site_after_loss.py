@@ -83,7 +83,7 @@ def test_interrupted_copy_deletes_what_a_rescan_omits(start_source, s3, bucket, 
 
 
 @pytest.mark.parametrize("loses_bucket", [False, True])
-def test_earlier_bucket_of_the_same_name_changes_no_last_copy(start_source, s3, bucket, loses_bucket):
+def test_earlier_bucket_of_the_same_name_changes_no_last_copy(start_source, s3, bucket, tmp_path, loses_bucket):
     source, client, pipeline = start_source()
     put_objects(client, ["key"], b"first")
     pipeline.run_once()
@@ -100,6 +100,25 @@ def test_earlier_bucket_of_the_same_name_changes_no_last_copy(start_source, s3, 
         pipeline.run_once()
     assert parse_reported_keys(pipeline.handle_changes(pipeline.read_changes()).stdout) == {"key"}
     assert read_bucket(s3, bucket) == {"key": b"second"}
+    (tmp_path / "cursor").unlink()
+    scan = [json.dumps({"change": kind, "first_hash": 0, "last_hash": 2**32 - 1}) for kind in ("rescan", "rescan-end")]
+    pipeline.handle_changes(f"{scan[0]}\n".encode() + pipeline.read_changes() + f"{scan[1]}\n".encode())
+    assert read_bucket(s3, bucket) == {"key": b"second"}
+
+
+def test_lagging_copy_deletes_a_key_of_a_recreated_bucket(start_source, s3, bucket):
+    _, client, pipeline = start_source()
+    put_objects(client, ["key"], b"first")
+    pipeline.run_once()
+    client.delete_object(Bucket=BUCKET, Key="key")
+    late_changes = pipeline.read_changes()
+    client.delete_bucket(Bucket=BUCKET)
+    client.create_bucket(Bucket=BUCKET)
+    put_objects(client, ["key"], b"second")
+    assert pipeline.handle_changes(late_changes).returncode == 0
+    client.delete_object(Bucket=BUCKET, Key="key")
+    pipeline.run_once()
+    assert read_bucket(s3, bucket) == {}
 
 
 @pytest.mark.parametrize("is_versioned", [False, True])

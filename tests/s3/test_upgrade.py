@@ -182,7 +182,7 @@ def test_an_old_gateway_serves_at_version_2_and_names_the_cause_at_version_3(sel
         return None if "no progress for" in str(raised.value) else str(raised.value)
 
     cause = wait_until(get_refusal_cause, "the timeout of the client")
-    assert "runs release 0.2.0, but cluster version" in cause and "needs 0.3.0 or later" in cause
+    assert any(f"runs release 0.2.0, but cluster version {version} needs 0.3.0" in cause for version in (3, 4))
     with run_gateway(cluster) as (endpoint, _):
         assert read_bucket(endpoint.create_client()) == expected
 

@@ -1,6 +1,7 @@
 #include "simulation/fault_injector.h"
 
 #include "base/instrumentation.h"
+#include "base/store_id.h"
 #include "simulation/describe.h"
 
 namespace kaskade::simulation {
@@ -308,7 +309,12 @@ void FaultInjector::GiveUpAwaitedStoresPeriodically() {
           const bool will_return = unmounted_disks_ && unmounted_disks_->IsReturnDue(voter.node);
           const NodeLedger& ledger = cluster_.history.GetState().GetLedger(voter.node);
           const bool has_returned = ledger.store_id != cluster_.nodes[voter.node].GetImage().identity.store_id;
-          if (Contains(awaited.nodes, voter.node) && !map.IsCurrent(voter) && !will_return && !has_returned)
+          // The monitors must end that wait by themselves.
+          const bool is_superseded = std::ranges::any_of(ledger.former_stores, [&](const FormerStore& store) {
+            return store.generation == voter.generation && SupersedesStore(ledger.store_id, store.store_id);
+          });
+          if (Contains(awaited.nodes, voter.node) && !map.IsCurrent(voter) && !will_return && !has_returned &&
+              !is_superseded)
             lost.push_back(voter);
         }
       }

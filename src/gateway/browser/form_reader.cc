@@ -23,20 +23,31 @@ std::string FindHeaderParameter(std::string_view header, std::string_view type, 
   return {};
 }
 
-// Removes a parameter's value from `text`. Browsers do not escape a backslash, and other clients escape a quote with
-// one. So a quoted value ends at the first quote that the parameter's end follows.
+// Returns the index of the quote that ends the quoted value at the start of `text`. Browsers do not escape a backslash,
+// so an escaped quote ends it if the first unescaped one cannot.
+size_t FindClosingQuote(std::string_view text) {
+  const auto ends_parameter = [&](size_t index) {
+    const std::string_view rest = TrimSpaces(text.substr(index + 1));
+    return text[index] == '"' && (rest.empty() || rest.starts_with(';'));
+  };
+  size_t end = 1;
+  while (end < text.size() && text[end] != '"') end += text[end] == '\\' ? 2 : 1;
+  if (end < text.size() && ends_parameter(end)) return end;
+  for (end = text.find('"', 1); end != std::string_view::npos; end = text.find('"', end + 1)) {
+    if (ends_parameter(end)) return end;
+  }
+  throw S3Error(kMalformedPostRequest, "A Content-Disposition of the form has no closing quote.");
+}
+
+// Removes a parameter's value from `text`.
 std::string TakeFormValue(std::string_view& text) {
   text = TrimSpaces(text);
   if (!text.starts_with('"')) return std::string(TrimSpaces(TakeToken(text, ';')));
-  for (size_t end = text.find('"', 1); end != std::string_view::npos; end = text.find('"', end + 1)) {
-    std::string_view rest = TrimSpaces(text.substr(end + 1));
-    if (!rest.empty() && !rest.starts_with(';')) continue;
-    std::string value = boost::replace_all_copy(std::string(text.substr(1, end - 1)), "\\\"", "\"");
-    TakeToken(rest, ';');
-    text = rest;
-    return value;
-  }
-  throw S3Error(kMalformedPostRequest, "A Content-Disposition of the form has no closing quote.");
+  const size_t end = FindClosingQuote(text);
+  std::string value = boost::replace_all_copy(std::string(text.substr(1, end - 1)), "\\\"", "\"");
+  text.remove_prefix(end);
+  TakeToken(text, ';');
+  return value;
 }
 
 std::string FindDispositionParameter(std::string_view part_header, std::string_view name) {

@@ -80,9 +80,10 @@ std::optional<uint64_t> BlobStore::FindCompleteSize(GroupId group_id, RequestId 
   const BlobKey key{group->blob_instance, blob};
   if (damaged_unused_blobs_.contains(key)) return std::nullopt;
   if (const auto unused = group->unused_blobs.find(blob); unused != group->unused_blobs.end()) return unused->second;
-  // A relative may release a blob on which only it has a claim.
-  if (group->records.counts().GetBlobCount() == 0 || state_.released_blobs.contains(key) || state_.FindClaimedSize(key))
-    return std::nullopt;
+  // The children of a fork share their blobs. A relative may release a blob on which only it has a claim.
+  const bool has_no_blobs =
+      group->blob_instance == group->header.instance && group->records.counts().GetBlobCount() == 0;
+  if (has_no_blobs || state_.released_blobs.contains(key) || state_.FindClaimedSize(key)) return std::nullopt;
   const Result<uint64_t> size = FindBlobSize(context_, key);
   return size.ok() ? std::optional(*size) : std::nullopt;
 }
