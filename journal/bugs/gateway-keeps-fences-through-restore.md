@@ -20,6 +20,6 @@ The payload cache already names a write by its time and checksum too.
 
 **Cost.** One more read before at most one lookup a second for each thread and slot, and only if the slot's fence was ever raised. One read for each gateway and sweep interval.
 
-**What remains.** A bucket's record stays cached for 10 s, so a gateway must be restarted if the site was down for less than that.
+The cached record of a bucket needed [its own fix](gateway-keeps-bucket-through-quick-restore.md).
 
 **Tests.** `RecordRollbackTest.GatewayForgetsFences*`, `ConversionTest.PassRunsAgainAfterARestoreOfTheSite`, `tests/s3/test_bucket_record_rollback.py`.

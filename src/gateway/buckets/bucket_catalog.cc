@@ -14,6 +14,7 @@ constexpr Duration kMinReadInterval = 1ms;
 // No guarantee depends on this. It bounds the harm of a bucket that ends without a fence, as when all its records are
 // lost.
 constexpr Duration kMaxCacheAge = 10s;
+constexpr size_t kMaxTermCount = 65'536;
 // Gateways serve from cluster version 3, which refuses those of release 0.2.0. Their last writes, which ignore fences,
 // are applied or dropped long before this time has passed.
 constexpr Duration kMaxUnfencedWriteDelay = 5min;
@@ -80,30 +81,52 @@ Task<> BucketCatalog::Delete(std::string name) {
   }
 }
 
+// Until the markers exist, a restart of the primary record's group can undo the enabling, and other gateways then copy
+// and cache the record without it. So the steps are repeated unless that group has kept its lineage throughout.
 Task<> BucketCatalog::EnableVersioning(std::string name) {
   bool has_raised_fence = false;
   for (int attempt = 0;; ++attempt) {
     co_await storage_.WaitBeforeAttempt(attempt);
+    const KeyLocation location = co_await storage_.Locate(GetBucketKey(name));
     std::optional<Bucket> bucket = co_await records_.ReadPrimary(name);
     if (!bucket || bucket->state == BucketState::kCreating) ThrowNoSuchBucket(name);
-    if (bucket->IsVersioned()) co_return co_await records_.WriteVersioningMarkers(*bucket);
-    // Another attempt would stall the bucket's writes again.
-    if (has_raised_fence) {
-      throw S3Error(kSlowDown, "A concurrent request has cancelled the change of versioning. Send the request again.");
+    const bool was_versioned = bucket->IsVersioned();
+    if (!was_versioned) {
+      // Another attempt would stall the bucket's writes again.
+      if (has_raised_fence) {
+        throw S3Error(kSlowDown,
+                      "A concurrent request has cancelled the change of versioning. Send the request again.");
+      }
+      bucket->record.deleting = false;
+      if (std::exchange(bucket->versioning, Versioning::kEnabling) == Versioning::kOff) {
+        bucket->version = co_await records_.WritePrimary(*bucket);
+      }
+      if (!bucket->version) continue;
     }
-    bucket->record.deleting = false;
-    if (std::exchange(bucket->versioning, Versioning::kEnabling) == Versioning::kOff) {
-      bucket->version = co_await records_.WritePrimary(*bucket);
+    const bool revokes_copies = !was_versioned || location.lineage != 0;
+    if (revokes_copies) {
+      co_await records_.RevokeCopies(name);
+      if (!KASKADE_PLANTED_BUG("s3_versioning_without_fence")) co_await fences_.Raise(name);
+      has_raised_fence = true;
     }
-    if (!bucket->version) continue;
-    co_await records_.RevokeCopies(name);
-    if (!KASKADE_PLANTED_BUG("s3_versioning_without_fence")) co_await fences_.Raise(name);
-    has_raised_fence = true;
-    bucket->versioning = Versioning::kEnabled;
-    const std::optional<Version> version = co_await records_.WritePrimary(*bucket);
-    if (!version) continue;
+    if (!was_versioned) {
+      bucket->versioning = Versioning::kEnabled;
+      const std::optional<Version> version = co_await records_.WritePrimary(*bucket);
+      if (!version) continue;
+    }
     co_await records_.WriteVersioningMarkers(*bucket);
-    co_return co_await RunOptionalTask(storage_, records_.Publish(*bucket), kOptionalStepTimeout);
+    try {
+      co_await storage_.Head(GetBucketKey(name));  // Its reply makes the client's lineage of the group current.
+    } catch (const S3Error& error) {
+      throw S3Error(kInternalError, "Versioning may be enabled: {}", error.what());
+    }
+    const KeyLocation later_location = co_await storage_.Locate(GetBucketKey(name));
+    if (later_location.lineage != location.lineage) {
+      has_raised_fence = false;
+      continue;
+    }
+    if (revokes_copies) co_await RunOptionalTask(storage_, records_.Publish(*bucket), kOptionalStepTimeout);
+    co_return;
   }
 }
 
@@ -267,6 +290,27 @@ Task<bool> BucketCatalog::ConfirmObject(const Bucket& bucket, uint64_t hash, boo
   co_return retained.has_value();
 }
 
+// No term outlasts a restore of the site, and none is used again. So no restore lies between a write and a read of the
+// bucket that began after this gateway had seen the write's term.
+Task<> BucketCatalog::ConfirmHistory(const Bucket& bucket, uint64_t term) {
+  const auto is_same = [&](const std::optional<Bucket>& other) {
+    return other && other->id == bucket.id && (other->IsVersioned() || !bucket.IsVersioned());
+  };
+  const TimePoint now = storage_.GetExecutor().ReadClock().now;
+  if (term_observation_times_.size() >= kMaxTermCount) term_observation_times_.clear();
+  const TimePoint min_read_time = term_observation_times_.try_emplace(term, now).first->second;
+  const auto entry = entries_.find(bucket.name);
+  if (entry != entries_.end() && entry->second.read_time >= min_read_time && is_same(entry->second.bucket)) co_return;
+  try {
+    const std::optional<Bucket> current = co_await Find(bucket.name);
+    if (is_same(current)) co_return;
+    const bool is_deleted = co_await records_.IsDeleted(bucket);
+    if (!is_deleted) throw S3Error(kInternalError, "The bucket '{}' has returned to an earlier state.", bucket.name);
+  } catch (const S3Error& error) {
+    throw S3Error(kInternalError, "The write may have taken effect: {}", error.what());
+  }
+}
+
 Task<std::optional<WriteResult>> BucketCatalog::WriteBehindFence(Bucket bucket, WriteKind kind, std::string native_key,
                                                                  Batch batch, const WriteFunction& write) {
   const uint64_t hash = GetKeyHash(native_key);
@@ -289,6 +333,7 @@ Task<std::optional<WriteResult>> BucketCatalog::WriteBehindFence(Bucket bucket, 
     Batch fenced_batch = batch;
     fenced_batch.conditions.insert(fenced_batch.conditions.begin(), guards.begin(), guards.end());
     WriteResult result = co_await write(std::move(fenced_batch));
+    if (result.version) co_await ConfirmHistory(bucket, result.version->term);
     if (!result.failed_condition) co_return result;
     if (*result.failed_condition >= guards.size()) {
       *result.failed_condition -= guards.size();

@@ -88,6 +88,8 @@ class BucketCatalog {
   // Returns null unless the cache has a recent record that was not flagged.
   const Bucket* FindCached(const std::string& name);
   Task<bool> MayHaveLostFence(const Bucket& bucket, uint64_t hash);
+  // Throws InternalError if a restore of the site has undone `bucket` before a write with `term`.
+  Task<> ConfirmHistory(const Bucket& bucket, uint64_t term);
   Task<bool> HasObjects(const BucketIdentity& bucket);
   Task<> RemoveDeletedBucket(BucketIdentity bucket);
 
@@ -97,6 +99,7 @@ class BucketCatalog {
   BucketFences rule_fences_{storage_, kRuleFenceNamePrefix};
   TimePoint first_lookup_time_ = kNever;
   std::map<std::string, Entry> entries_;
+  std::map<uint64_t, TimePoint> term_observation_times_;  // By term: when a write's result first had it.
 };
 
 [[noreturn]] void ThrowNoSuchBucket(std::string_view name);

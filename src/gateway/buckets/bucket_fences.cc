@@ -123,7 +123,8 @@ Task<BucketFences::PassResult> BucketFences::RunPass(const std::string& bucket_n
     first_hashes.push_back(location.last_hash + 1);
   } while (first_hashes.back() != 0);
   const FenceValue previous = std::max(highest, {KASKADE_PLANTED_BUG("s3_fence_without_lineage") ? 0 : lineage, 0});
-  const FenceValue next{previous.lineage, previous.count + 1};
+  // The time also exceeds the values that a restore of the site has undone, and that a cached bucket may still allow.
+  const FenceValue next{previous.lineage, std::max(previous.count + 1, storage_.GetExecutor().ReadClock().unix_us)};
 
   PassResult result = PassResult::kRaisedAll;
   RequestScope* scope = co_await CurrentScope();

@@ -101,6 +101,7 @@ TEST_F(BucketFenceTest, FenceRisesAboveALostValue) {
   client_.Run(earlier.Raise("bucket"));
   const FenceValue lost_value = client_.Run(earlier.ReadFence("bucket", 0));
   client_.LoseKey(cluster_.GetKeys(kGroupLocalKeyPrefix).at(0));
+  client_.start_unix_us /= 2;  // The time must not raise the value.
   BucketFences later(cluster_.second.storage);
   client_.Run(later.Raise("bucket"));
   EXPECT_GT(client_.Run(later.ReadFence("bucket", 0)), lost_value);
@@ -112,6 +113,7 @@ TEST_F(BucketFenceTest, FenceRisesAboveAValueThatOnlyOneGroupHas) {
   client_.Run(earlier.Raise("bucket"));
   client_.Run(cluster_.first.storage.Delete(BucketFences::RequireAtMost("bucket", 0, {}).key));
   const FenceValue partial_value = client_.Run(earlier.ReadFence("bucket", 100));
+  client_.start_unix_us /= 2;  // The time must not raise the value.
   BucketFences later(cluster_.second.storage);
   client_.Run(later.Raise("bucket"));
   for (const uint64_t hash : {0, 100}) EXPECT_GT(client_.Run(later.ReadFence("bucket", hash)), partial_value);

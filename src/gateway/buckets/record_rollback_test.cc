@@ -162,6 +162,16 @@ TEST_P(RecordRollbackTest, GatewayForgetsFencesThatARestoreOfTheSiteHasLowered) 
   EXPECT_THAT(cluster_.GetKeys(kVersionPrefix), testing::SizeIs(2));
 }
 
+TEST_P(RecordRollbackTest, EnablingAfterARestoreOfTheSiteOutdatesACachedBucket) {
+  client_.Run(BucketFences(cluster_.first.storage).Raise("bucket"));
+  ASSERT_EQ(client_.Run(cluster_.second.Put("lost")), kOk);
+  client_.objects = backup_;
+  ASSERT_EQ(client_.Run(cluster_.second.Put("old")), kOk);
+  client_.Run(cluster_.third.buckets.EnableVersioning("bucket"));
+  ASSERT_EQ(client_.Run(cluster_.second.Put("new")), kOk);
+  EXPECT_THAT(cluster_.GetKeys(kVersionPrefix), testing::SizeIs(2));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RecordRollbackTest, testing::Range<uint64_t>(0, 18));
 
 }  // namespace
