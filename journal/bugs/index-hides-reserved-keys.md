@@ -9,6 +9,6 @@
 **Fix** (`IndexedListOperation::AddSlices`). Below version 3, a listing whose prefix can match such a key asks the groups. Letting only `finish-upgrade` bypass the index would have left `ls` wrong.
 Putting the keys into the feed was rejected, since index servers of 0.3.0 drop them too.
 
-**Cost.** Until `finish-upgrade`, a listing with an empty prefix does not use the index. By the source, a change stream at version 2 still omits such keys.
+**Cost.** Until `finish-upgrade`, a listing with an empty prefix does not use the index. Change streams needed [their own fix](change-stream-omits-reserved-keys.md).
 
 **Test.** `tests/s3/test_upgrade_recovery.py`.

@@ -6,7 +6,7 @@
 #include "base/codec.h"
 #include "base/status.h"
 #include "client/object_codec.h"
-#include "kaskade/batch.h"
+#include "map/group_local_key.h"
 #include "map/retained_key.h"
 
 namespace kaskade {
@@ -97,7 +97,7 @@ bool ChangeCursor::HandlePage(Group& group, const FeedPage& page, std::vector<Ch
     group.is_rescanning = true;
   }
   for (const ObjectRecord& record : step.records) {
-    if (record.key.starts_with(prefix) && !IsRetainedKey(record.key) && !IsGroupLocalKey(record.key)) {
+    if (record.key.starts_with(prefix) && !IsRetainedKey(record.key) && !IsStoredGroupLocalKey(record.key)) {
       changes.push_back(MakeObjectChange(record));
     }
   }

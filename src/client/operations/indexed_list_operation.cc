@@ -83,7 +83,7 @@ uint32_t IndexedListOperation::ComputeShare(double fraction) const {
 }
 
 void IndexedListOperation::AddSlices() {
-  // The feed omits keys with this prefix, although they are ordinary objects until cluster version 3.
+  // Index servers omit keys with this prefix, although they are ordinary objects until cluster version 3.
   const bool may_have_reserved_keys =
       kGroupLocalKeyPrefix.starts_with(options_.prefix) || options_.prefix.starts_with(kGroupLocalKeyPrefix);
   const bool has_feed = context_.map.HasVersion(ClusterVersion::kUpgradedServers);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "map/group_local_key.h"
 #include "objects/feed/feed_page.h"
 #include "replication/log/divergence.h"
 #include "replication/log/term_ends.h"
@@ -125,7 +126,7 @@ void FeedPageServer::ScanRecords(Job& job, size_t limit, FeedPage& page) {
       break;
     }
     previous_index = index;
-    if (IsGroupLocalKey(record.key) || !job.request.filter.Matches(record)) continue;
+    if (IsStoredGroupLocalKey(record.key) || !job.request.filter.Matches(record)) continue;
     if (!MayAccessKey(job.consumer, context_.map, record.key)) continue;
     job.reply_bytes += EstimateSize(record);
     page.records.push_back(std::move(record));

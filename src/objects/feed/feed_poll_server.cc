@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "map/group_local_key.h"
 #include "objects/feed/feed_page.h"
 #include "wire/key_access.h"
 
@@ -21,7 +22,7 @@ void AddTail(const GroupLog& log, FeedStatus& status) {
   LogIndex index = log.last().index;
   for (; index > log.commit_index() && byte_count < kMaxTailBytes; --index) {
     log.GetEntry(index).VisitChanges([&](const ObjectRecord& record) {
-      if (IsGroupLocalKey(record.key)) return;
+      if (IsStoredGroupLocalKey(record.key)) return;
       status.tail.push_back({index, record.key});
       byte_count += kTailKeyOverhead + record.key.size();
     });

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "map/group_local_key.h"
 #include "replication/log/log.h"
 
 namespace kaskade {
@@ -34,7 +35,7 @@ void RecentChanges::FillPage(uint64_t sequence, FeedPage& page) const {
   boost::unordered_flat_set<std::string_view> keys;
   auto change = changes_.rbegin();
   for (; change != changes_.rend() && change->sequence > sequence; ++change) {
-    if (!IsGroupLocalKey(change->record.key) && keys.insert(change->record.key).second)
+    if (!IsStoredGroupLocalKey(change->record.key) && keys.insert(change->record.key).second)
       page.records.push_back(change->record);
   }
   std::ranges::reverse(page.records);
