@@ -9,7 +9,7 @@ from cluster.deployment import Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
 from cluster.releases import requires_release
-from cluster.restores import EPOCH_MARK_DELAY_S, restart_monitors, start_three_nodes
+from cluster.restores import EPOCH_MARK_DELAY_S, start_three_nodes
 from cluster.status_codes import OK
 from cluster.test_start_before_mounts import start_site_before_mounts
 from cluster.test_upgrade import get_cluster_version, upgrade_monitors
@@ -53,6 +53,5 @@ def test_intact_nodes_boot_after_the_restore(select_release, has_trigger):
 
         restore_backup(deployment, map_backups)
         start_site_before_mounts(deployment, late_nodes=(0, 1))
-        restart_monitors(deployment)  # Ends the other outage, which test_start_before_mounts.py shows.
         result = deployment.run("get", "key", "-", "--timeout-s", 30, check=False)
         assert_promise(result.stdout == b"new", result)

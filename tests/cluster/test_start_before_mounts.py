@@ -7,7 +7,7 @@ import time
 import pytest
 
 from cluster.deployment import Deployment
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.restores import start_three_nodes, stop_nodes
 
 
@@ -33,7 +33,7 @@ def start_site_before_mounts(deployment, late_nodes):
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("the monitors find no quorum until they restart", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_intact_nodes_boot_after_a_start_without_their_disks(has_trigger):
     with Deployment() as deployment:
         start_three_nodes(deployment, group_count=4)

@@ -72,9 +72,11 @@ void Certifier::HandleReply(PeerId sender, const WitnessReply& reply) {
 
 void Certifier::HandleStatus(PeerId sender) {
   next_transfer_times_.erase(sender);  // A transfer to the previous process or connection may be lost.
-  if (IsWaiting() && state_.FindWitness(sender) != nullptr && !HasGranted(sender)) {
-    network_.Send(sender, MakeRequest());
-  }
+  const Witness* witness = state_.FindWitness(sender);
+  if (!IsWaiting() || witness == nullptr) return;
+  // The vote of an empty store counts for less, and the new process may have the witness's file again.
+  if (HasGranted(sender) && votes_.at(sender).status.file_id != witness->file_id) votes_.erase(sender);
+  if (!HasGranted(sender)) network_.Send(sender, MakeRequest());
 }
 
 void Certifier::Propose(StateRecord record) {

@@ -1,0 +1,13 @@
+# An etcd snapshot from before the upgrade locks out intact nodes (open)
+
+**Found by** an independent model tester that checked recorded histories.
+
+**Symptom.** The monitors' machine was restored from a backup of 0.2.0, and two of three nodes started once without their disks. The monitors extended the old map, and no node then booted on its intact disk.
+
+**Cause.** A state without witnesses is confirmed once most nodes have stated no later epoch, and empty stores counted for that.
+
+**Failed attempt.** In `EpochLog::HandleNodeClaim`, a node counted only if it stated an epoch, or booted with the store that the state knows. The test then passed.
+But 2 of 4,000 simulator seeds hung: half or more of the nodes had really lost their disks before the first witnesses, and the restarted monitor waited for an operator. That was undone.
+The monitors cannot tell the two cases apart when they confirm. What is left to try: `AdoptRecords` could prefer the witnesses' state once those return.
+
+**Test.** `tests/cluster/test_etcd_snapshot_from_before_upgrade.py`, which is expected to fail.
