@@ -7,13 +7,13 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.put_latencies import record_put_latencies
 from promises.faults import send_signal
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("blob requests wait for a commit notice after a release", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_overwrites_do_not_wait_for_a_commit_notice(start_cluster, has_trigger):
     """The control puts a new key each time."""
     cluster, payload = start_cluster(nodes=3, groups=1), os.urandom(300_000)

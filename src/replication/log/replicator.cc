@@ -445,7 +445,12 @@ TimePoint Replicator::PollMember(Progress& progress, LogIndex retention_index) {
   const bool needs_notice =
       !progress.probing && now >= progress.send_time + options.commit_notice_delay &&
       (progress.sent_commit_index < log.commit_index() || progress.sent_retention_index < retention_index);
-  if (reply_now || needs_notice) SendAppend(progress, retention_index, /*with_entries=*/false, reply_now);
+  // A member answers no BlobRequest until it knows this index as committed, so no later append may tell it.
+  const LogIndex untracked_index = log.results().GetUntrackedIndex();
+  const bool blocks_blob_requests =
+      !progress.probing && progress.sent_commit_index < untracked_index && untracked_index <= log.commit_index();
+  if (reply_now || needs_notice || blocks_blob_requests)
+    SendAppend(progress, retention_index, /*with_entries=*/false, reply_now);
 
   if (!AwaitsReply(progress)) {
     progress.overdue_since = kNever;
