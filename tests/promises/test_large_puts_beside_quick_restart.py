@@ -6,13 +6,13 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.put_latencies import record_put_latencies
 from promises.faults import apply_faults
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("a put waits for a holder that has dropped its chunk", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_puts_do_not_wait_for_a_node_that_registers(start_cluster, has_trigger):
     """The control puts inline objects."""
     cluster = start_cluster(nodes=3, groups=3, sync_delay_ms=8, network_delay_ms=1)

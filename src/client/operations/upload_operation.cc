@@ -199,6 +199,11 @@ bool UploadOperation::IsBeingServed() const {
   return TransferOperation::IsBeingServed() && (chunked_size_ == 0 || std::ranges::count_if(holders_, is_staging) >= 2);
 }
 
+bool UploadOperation::IsOvertaken(const Holder& holder) const {
+  const auto chunk = std::ranges::upper_bound(leases_, holder.staged_size, {}, &LeasedChunk::end_offset);
+  return chunk != leases_.end() && GetScheduler().IsOvertaken(*chunk->lease, holder.member.node);
+}
+
 bool UploadOperation::ShouldDropLaggingHolder(const Holder& holder, bool is_last_spare) {
   NodeHealth& health = context_.health;
   const NodeId node = holder.member.node;
@@ -211,7 +216,12 @@ bool UploadOperation::ShouldDropLaggingHolder(const Holder& holder, bool is_last
   const Duration timeout = GetLagTimeout() * (is_last_spare ? kLastSpareFactor : 1);
   // On a slow link one chunk takes longer than that, and the first holder's reply is only just ahead of the others.
   const TimePoint wait_time = is_last_spare ? std::max(holder.progress_time, progress_time_) : holder.progress_time;
-  if (!IsDue(health.ComputeTransferDeadline(node, wait_time, timeout))) return false;
+  TimePoint deadline = health.ComputeTransferDeadline(node, wait_time, timeout);
+  // With two holders ahead, only the uploads that precede this one at the node are a reason to wait.
+  if (!is_last_spare) {
+    deadline = IsOvertaken(holder) ? wait_time + timeout : health.ComputeUploadDeadline(node, wait_time, timeout);
+  }
+  if (!IsDue(deadline)) return false;
   health.RecordOverdue(node, holder.progress_time);
   return true;
 }

@@ -98,6 +98,8 @@ class UploadOperation final : public TransferOperation {
   VoterSpeed GetVoterSpeed(NodeId node);
   bool ShouldSkipSlowVoter(const Member& voter);
   void AddHolders();
+  // Whether `holder` has acknowledged a chunk of another upload that was sent after the oldest one that it owes.
+  bool IsOvertaken(const Holder& holder) const;
   bool ShouldDropLaggingHolder(const Holder& holder, bool is_last_spare);
   void DropHolders();
   void ReplaceFailedPrimary();

@@ -120,7 +120,8 @@ void UploadOperation::PlanPaths() {
     const NodeId node = holder.member.node;
     if (!holder.path.empty() && HasChunksInFlight(holder) && !IsWaitingForForwarder(holder) &&
         !context_.health.IsSuspect(node) &&
-        IsDue(context_.health.ComputeTransferDeadline(node, holder.wait_time, GetLagTimeout()))) {
+        IsDue(IsOvertaken(holder) ? holder.wait_time + GetLagTimeout()
+                                  : context_.health.ComputeTransferDeadline(node, holder.wait_time, GetLagTimeout()))) {
       SendDirectly(holder);
     }
     if (!AcceptsForwarding(node) || context_.clock.now < holder.direct_end_time) path.clear();

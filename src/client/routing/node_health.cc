@@ -21,6 +21,11 @@ constexpr int kSettleDivisor = 64;
 // More transfer replies of one node than a slow link has queued.
 constexpr uint32_t kReplySeriesLength = 64;
 
+TimePoint ComputeExtendedDeadline(TimePoint reply_time, TimePoint wait_time, Duration timeout) {
+  constexpr int kMaxExtensionFactor = 16;
+  return std::clamp(reply_time, wait_time, wait_time + kMaxExtensionFactor * timeout) + timeout;
+}
+
 }  // namespace
 
 Duration NodeHealth::GetFailureTimeout(const NodeState& state) const {
@@ -157,6 +162,7 @@ void NodeHealth::RecordMessage(NodeId node, const Message& message) {
   const auto* stage = std::get_if<StageReply>(&message);
   if ((payload != nullptr && payload->header.tag != 0) || (stage != nullptr && stage->header.code == ReplyCode::kOk)) {
     state->last_transfer_time = clock_.now;
+    if (stage != nullptr) state->last_upload_time = clock_.now;
     if (++state->transfer_reply_count % kReplySeriesLength == 0) {
       reply_series_time_ = std::max(reply_series_time_, std::exchange(state->series_start_time, clock_.now));
     }
@@ -260,9 +266,12 @@ void NodeHealth::EndSuspicion(NodeId node) {
 }
 
 TimePoint NodeHealth::ComputeTransferDeadline(NodeId node, TimePoint wait_time, Duration timeout) const {
-  constexpr int kMaxExtensionFactor = 16;
-  const TimePoint reply_time = node < nodes_.size() ? nodes_[node].last_transfer_time : wait_time;
-  return std::clamp(reply_time, wait_time, wait_time + kMaxExtensionFactor * timeout) + timeout;
+  return ComputeExtendedDeadline(node < nodes_.size() ? nodes_[node].last_transfer_time : wait_time, wait_time,
+                                 timeout);
+}
+
+TimePoint NodeHealth::ComputeUploadDeadline(NodeId node, TimePoint wait_time, Duration timeout) const {
+  return ComputeExtendedDeadline(node < nodes_.size() ? nodes_[node].last_upload_time : wait_time, wait_time, timeout);
 }
 
 NodeHealth::NodeState* NodeHealth::FindState(NodeId node) {

@@ -80,6 +80,8 @@ class NodeHealth {
   // Returns when a transfer that has waited for `node` since `wait_time` is overdue. All transfers share a connection,
   // so replies to the others extend `timeout`, up to a limit.
   TimePoint ComputeTransferDeadline(NodeId node, TimePoint wait_time, Duration timeout) const;
+  // The same, but only replies to uploads count: a node with a slow disk still sends cached chunks.
+  TimePoint ComputeUploadDeadline(NodeId node, TimePoint wait_time, Duration timeout) const;
 
   // Returns when bytes last moved on the connection for which a transfer has waited since `wait_time`. Returns no
   // progress once some node has delivered many replies meanwhile, since then the client's link is not the cause.
@@ -112,6 +114,7 @@ class NodeHealth {
   struct NodeState {
     TimePoint last_message_time = TimePoint::min();
     TimePoint last_transfer_time = TimePoint::min();
+    TimePoint last_upload_time = TimePoint::min();
     TimePoint upload_lag_time = TimePoint::min();
     TimePoint series_start_time = TimePoint::min();  // Of its current series of transfer replies.
     TimePoint check_time = kNever;                   // The send time of the request or ping that started the check.
