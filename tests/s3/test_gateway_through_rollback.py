@@ -10,6 +10,7 @@ from botocore.exceptions import ClientError
 from cluster import restores
 from cluster.deployment import Deployment
 from cluster.harness import wait_until
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.processes import pause_process
 from promises.faults import apply_faults
 from s3.endpoint import Endpoint, get_outcome, run_gateway
@@ -80,3 +81,21 @@ def test_enabling_outlives_a_rollback_before_its_markers(start_cluster):
         if enabling.exception():
             enable_versioning(s3, "clips")
     assert read_states() == {"Enabled"}
+
+
+@pytest.mark.long
+@mark_known_issue("a read of an absent key trusts the cached bucket", is_certain=False)
+def test_get_names_the_bucket_that_a_restore_has_undone():
+    with Deployment() as deployment:
+        restores.start_three_nodes(deployment, group_count=2)
+        deployment.create_s3_key()
+        backup_directory = deployment.directory / "backup"
+        with run_gateway(deployment) as (endpoint, _):
+            s3 = endpoint.create_client()
+            restart_site(deployment, lambda: copy_site(deployment.directory, backup_directory))
+            s3.create_bucket(Bucket="clips")
+            s3.put_object(Bucket="clips", Key="lost", Body=b"")
+            restart_site(deployment, lambda: copy_site(backup_directory, deployment.directory))
+            outcome = get_outcome(s3.get_object, Bucket="clips", Key="lost")
+            assert outcome in ("NoSuchKey", "NoSuchBucket")
+            assert_promise(outcome == "NoSuchBucket", outcome)
