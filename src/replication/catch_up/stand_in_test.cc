@@ -288,7 +288,7 @@ TEST_F(LogOnlyTest, IsNoSourceOfARebuild) {
   BlockBackfill();
   cluster_.Crash(0);
   DestroyCopy(1);
-  cluster_.CommitEpoch([](ClusterMap& map) { ++map.nodes[0].generation; });
+  cluster_.GiveUpStore(0);
   cluster_.Appoint(1);
   cluster_.RunFor(12s);
   EXPECT_EQ(cluster_.Read(1, "key99"), "unavailable");
