@@ -69,7 +69,7 @@ void UsageReport::AddUsage(const BucketUsage& usage) {
   total.byte_count += usage.byte_count;
 }
 
-Result<UsageReport> FetchUsage(AdminClient& client, const Config& config, const ClusterMap& map) {
+UsageReport FetchUsage(AdminClient& client, const Config& config, const ClusterMap& map) {
   const auto get_inexactness = [](const IndexStatusReply& reply) {
     return (2 * uint64_t{reply.omitted_group_count}) + (reply.has_stale_rows ? 1 : 0);
   };
@@ -88,8 +88,11 @@ Result<UsageReport> FetchUsage(AdminClient& client, const Config& config, const 
         best = *std::move(reply);
       }
     }
-    if (!best) return MakeError(StatusCode::kUnavailable, "slice {} has no server: {}", slice, fmt::join(errors, "; "));
-    if (get_inexactness(*best) != 0) report.inexact_slices.push_back(slice);
+    if (!best || get_inexactness(*best) != 0) report.inexact_slices.push_back(slice);
+    if (!best) {
+      report.status = MakeError(StatusCode::kUnavailable, "slice {} has no server: {}", slice, fmt::join(errors, "; "));
+      continue;
+    }
     for (const BucketUsage& usage : best->buckets) report.AddUsage(usage);
   }
   return report;

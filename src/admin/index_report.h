@@ -26,9 +26,10 @@ struct UsageReport {
 
   std::map<std::string, BucketUsage> buckets;
   std::vector<uint32_t> inexact_slices;  // Their best server was copying groups, or could not confirm some.
+  Status status;  // kUnavailable if no server of a slice has answered. That slice is inexact, and adds nothing.
 };
 
-// Sums the totals of one server of each slice. Fails with kUnavailable if a slice has none that answers.
-Result<UsageReport> FetchUsage(AdminClient& client, const Config& config, const ClusterMap& map);
+// Sums the totals of one server of each slice.
+UsageReport FetchUsage(AdminClient& client, const Config& config, const ClusterMap& map);
 
 }  // namespace kaskade

@@ -82,7 +82,7 @@ Status ShowUsage(const AdminSession& session, const CommandLine& command_line) {
                         fmt::join(report->inexact_slices, ", "));
   }
   session.PrintResult(result, text);
-  return {};
+  return report->status;
 }
 
 }  // namespace
