@@ -7,7 +7,7 @@
 The command now remembers, in its cursor, the bucket of the newest put under each name. For a delete in another bucket it reads that bucket's key, and omits the line if the object exists.
 Printing the ID was rejected, since it would break the readers of the text. Reading the bucket's record was rejected, since every delete would then depend on that group.
 
-It costs one read for each such delete, all of a page at once, and the bucket's name and ID in the cursor. While that key is unavailable, the text waits. `--json` is unchanged.
+It costs one read for each such delete, all of a page at once, and the bucket's name and ID in the cursor. While that key is unavailable, the text waits. `--json` is unchanged. [A later fix](recreated-bucket-stalls-text.md) replaced the wait and the choice of the bucket.
 
 **`ls -0`.** A key with a zero byte read as two, and `rm` of each entry deleted another object. It now omits such keys, and fails after the last entry. Escaping was rejected, since the escaped text is another valid key. Without `-0` the byte is escaped, like a line break.
 

@@ -1,4 +1,4 @@
-# `changes` prints lines that no cursor records (open)
+# `changes` prints lines that no cursor records
 
 **Found by** the consumers' campaign, in its third round.
 
@@ -12,7 +12,15 @@
 **Cause.** A cursor follows its lines by up to a second (`StreamPrinter`), which is right for the position from which to repeat. But rules F4 and F6 prove the continuity of that same position only, and the consumer has acted on later ones. Without a cursor, a run cannot know of an earlier run at all.
 By reading, the mirror has the same gap. It keeps its newer copy, but does not name it.
 
-**Suggested fix, not tried.** A cursor gets a second position for each group, the newest that may have been shown. It is saved before the lines that it covers, and the checks of continuity and of the purge horizon use it. That costs a cursor, and its sync, before each batch of lines, and changes the cursor's format and the library's contract for `GetCursor`.
-Saving the cursor more often only shortens the window.
+**Fix.** Before each batch of lines the command saves, or prints, a write-ahead cursor (`ChangeCursor::RewindBefore`). It is the cursor after the batch, with each group's `position` moved back before its first line and its `source` kept.
+That is the state of a scan whose latest page was truncated, so rules F3, F4 and F6 and the stream's format are unchanged, and cursors of 0.3.0 continue.
+A `rescan` or `loss` of the batch is stored beside it and printed first by the next run, since the new `source` would not show its cause again. A first run whose output fails before its first byte removes the file.
 
-**Tests.** `tests/promises/test_lines_after_saved_cursor.py`, expected to fail. The campaign avoids both triggers in `save_cursors`; delete that step with the fix.
+**Rejected.** A second position for each group needs a new format and a second check of continuity. Saving the cursor more often only shortens the window.
+
+**Cost.** One more cursor for each batch that has lines: up to 20 a second with `--follow`, and one for each 1,000 lines of a scan, each of about 40 bytes for each group. With a file that is a sync of the output and of the cursor. A scan of 20,000 keys into a file took 62 to 65 ms instead of 45 to 84 ms (0.3.0) with 12 groups, and 102 to 120 ms instead of 65 to 90 ms with 1,024 groups, in three alternate runs on a busy machine.
+
+**Left.** With `--print-cursor`, a first run prints one change before its first cursor, since `test_table_of_release_0_3_is_continued` reads the first line as a change. A crash between those two lines is still expected to fail.
+The library's `GetCursor` has no write-ahead form. A program whose effects are not stored in one transaction with the cursor has the same window.
+
+**Tests.** `tests/promises/test_lines_after_saved_cursor.py`, and `ChangeCursorTest`. The consumers' campaign no longer saves its cursors after a snapshot.

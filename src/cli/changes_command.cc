@@ -5,8 +5,10 @@
 #include <cstdio>
 #include <future>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/base64.h"
+#include "base/check.h"
 #include "base/config/config.h"
 #include "base/file.h"
 #include "base/log.h"
@@ -16,6 +18,7 @@
 #include "cli/object_format.h"
 #include "cli/recreated_buckets.h"
 #include "cli/s3_location.h"
+#include "client/feed/change_cursor.h"
 #include "client/library/client_loop.h"
 #include "gateway/layout.h"
 #include "gateway/s3_request.h"
@@ -30,6 +33,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr size_t kMaxCursorFileSize = size_t{64} << 20;
 constexpr size_t kSavedBytesPerSecond = size_t{256} << 10;
+constexpr Duration kReadPollInterval = 2ms;
 constexpr std::array<const char*, 5> kKindNames = {"put", "delete", "rescan", "loss", "rescan-end"};
 
 struct Options {
@@ -42,10 +46,21 @@ struct Options {
   double timeout_s = ClientOptions().timeout / 1.0s;
 };
 
+// A kRescan or a kLoss.
+struct RangeReset {
+  bool is_loss = false;
+  HashRange range;
+};
+
+struct PrinterState {
+  RecreatedBuckets::State buckets;
+  std::vector<RangeReset> resets;  // The next run prints them first.
+};
+
 struct SavedCursor {
   std::string target;
   std::string stream_cursor;
-  Extension<std::vector<RecreatedBuckets::NewestBucket>> buckets;
+  Extension<PrinterState> printer_state;
 };
 
 struct Selection {
@@ -102,15 +117,17 @@ Result<SavedCursor> LoadCursor(const Options& options) {
   return *std::move(saved);
 }
 
-Status FlushOutput() {
-  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return {};
-  return MakeErrnoError("write to the standard output");
+// Leaves in `text` what it has not written.
+Status WriteOutput(std::string_view& text) {
+  while (!text.empty()) {
+    const ssize_t size = ::write(STDOUT_FILENO, text.data(), text.size());
+    if (size < 0 && errno != EINTR) return MakeErrnoError("write to the standard output");
+    text.remove_prefix(std::max<ssize_t>(size, 0));
+  }
+  return {};
 }
 
-void PrintLine(const std::string& line) {
-  std::fwrite(line.data(), 1, line.size(), stdout);
-  std::fputc('\n', stdout);
-}
+Status PrintLines(std::string_view lines) { return WriteOutput(lines); }
 
 std::string DumpJson(const Json& json) { return json.dump(-1, ' ', true, Json::error_handler_t::replace); }
 
@@ -118,18 +135,16 @@ Status SaveCursor(const Options& options, const std::string& text) {
   // A power loss must not keep the cursor without the lines before it. A pipe or a terminal has nothing to sync.
   if (::fsync(STDOUT_FILENO) != 0 && errno != EINVAL) return MakeErrnoError("sync the standard output");
   if (!options.prints_cursor) return ReplaceFile(options.cursor_file, text + "\n", 0644);
-  PrintLine(options.json ? DumpJson({{"change", "cursor"}, {"cursor", text}}) : "cursor " + text);
-  return FlushOutput();
+  return PrintLines((options.json ? DumpJson({{"change", "cursor"}, {"cursor", text}}) : "cursor " + text) + "\n");
 }
 
-void PrintS3Change(const Change& change, const Options& options, const Selection& selection) {
+std::string FormatS3Change(const Change& change, const Options& options) {
   const ObjectInfo& info = change.object;
   const auto [bucket, key] = gateway::ParseObjectKey(info.key);
-  if (!key.starts_with(selection.s3_key_prefix)) return;
   const bool is_put = change.kind == Change::Kind::kPut && IsVisibleS3Object(info);
   const char* kind = is_put ? "put" : "delete";
   const std::string url = fmt::format("{}{}/{}", kS3Scheme, bucket.name, key);
-  if (!options.json) return PrintLine(fmt::format("{} {}", kind, EscapeText(url)));
+  if (!options.json) return fmt::format("{} {}", kind, EscapeText(url));
   Json json = {{"change", kind},
                {"hash", GetKeyHash(info.key) >> 32},
                {"url", url},
@@ -144,43 +159,55 @@ void PrintS3Change(const Change& change, const Options& options, const Selection
     json["size"] = record->content.size;
     json["etag"] = gateway::FormatEtag(record->content, record->part_count);
   }
-  PrintLine(DumpJson(json));
+  return DumpJson(json);
 }
 
-void PrintChange(const Change& change, const Options& options, const Selection& selection) {
+bool IsSelected(const Change& change, const Selection& selection) {
+  const std::string& key = change.object.key;
+  if (!key.starts_with(gateway::kObjectPrefix)) return FindS3Prefix(key).empty();
+  return gateway::ParseObjectKey(key).second.starts_with(selection.s3_key_prefix);
+}
+
+std::string FormatChange(const Change& change, const Options& options) {
   const char* kind = kKindNames.at(static_cast<size_t>(change.kind));
   const ObjectInfo& info = change.object;
   if (change.kind != Change::Kind::kPut && change.kind != Change::Kind::kDelete) {
     const Json json = {{"change", kind}, {"first_hash", change.first_hash}, {"last_hash", change.last_hash}};
-    return PrintLine(options.json ? DumpJson(json)
-                                  : fmt::format("{} {} {}", kind, change.first_hash, change.last_hash));
+    return options.json ? DumpJson(json) : fmt::format("{} {} {}", kind, change.first_hash, change.last_hash);
   }
-  if (info.key.starts_with(gateway::kObjectPrefix)) return PrintS3Change(change, options, selection);
-  if (!FindS3Prefix(info.key).empty()) return;
-  if (!options.json) return PrintLine(fmt::format("{} {}", kind, EscapeText(info.key)));
+  if (info.key.starts_with(gateway::kObjectPrefix)) return FormatS3Change(change, options);
+  if (!options.json) return fmt::format("{} {}", kind, EscapeText(info.key));
   Json json = {{"change", kind}, {"hash", GetKeyHash(info.key) >> 32}};
   json.update(Json::parse(FormatObjectJson(info)));
   if (change.kind == Change::Kind::kDelete) {
     for (const char* name : {"size", "crc32c", "modified_unix_us", "metadata"}) json.erase(name);
   }
-  PrintLine(DumpJson(json));
+  return DumpJson(json);
+}
+
+std::string FormatLines(const std::vector<Change>& changes, const Options& options) {
+  std::string lines;
+  for (const Change& change : changes) lines += FormatChange(change, options) + "\n";
+  return lines;
 }
 
 class StreamPrinter {
  public:
   StreamPrinter(Client& client, ChangeStream& stream, const Options& options, const Selection& selection,
-                RecreatedBuckets buckets)
-      : client_(client), stream_(stream), options_(options), selection_(selection), buckets_(std::move(buckets)) {}
+                const RecreatedBuckets::State& buckets)
+      : stream_(stream), options_(options), selection_(selection), buckets_(client, buckets) {}
 
   Status PrintStream() {
     while (true) {
       std::future<Result<ChangePage>> read = StartRead();
-      // While a group is unavailable, a read lasts until the next change.
-      if (!next_cursor_.empty() && read.wait_for(next_save_time_ - ReadSystemClock().now) != std::future_status::ready)
-        KASKADE_RETURN_IF_ERROR(SaveNextCursor());
+      KASKADE_RETURN_IF_ERROR(WaitForRead(read));
       Result<ChangePage> page = read.get();
       if (page.ok()) KASKADE_RETURN_IF_ERROR(PrintPage(page->changes));
       const bool is_last = page.ok() ? page->is_current && !options_.follows : !ShouldRetry(page.status());
+      while (page.ok() && (is_last ? !buckets_.IsIdle() : buckets_.IsFull())) {
+        std::this_thread::sleep_for(kReadPollInterval);
+        KASKADE_RETURN_IF_ERROR(PrintDeferredDeletes());
+      }
       const bool is_due = is_last || ReadSystemClock().now >= next_save_time_;
       // After a full page the next one is usually near, and a cursor may have megabytes.
       const bool is_partial = page.ok() && !page->changes.empty() && page->changes.size() < ChangeOptions().page_size;
@@ -206,23 +233,70 @@ class StreamPrinter {
     return future;
   }
 
-  Status PrintPage(std::vector<Change>& changes) {
-    while (!options_.json) {
-      const Status status = buckets_.RemoveSupersededDeletes(client_, changes);
-      if (status.ok()) break;
-      if (!ShouldRetry(status)) return status;
-      ReportWait(status);
+  // While a group is unavailable, a read lasts until the next change.
+  Status WaitForRead(const std::future<Result<ChangePage>>& read) {
+    while (!buckets_.IsIdle() || !next_cursor_.empty()) {
+      KASKADE_RETURN_IF_ERROR(PrintDeferredDeletes());
+      const Duration timeout = buckets_.IsIdle() ? next_save_time_ - ReadSystemClock().now : kReadPollInterval;
+      if (read.wait_for(timeout) == std::future_status::ready) break;
+      if (!next_cursor_.empty() && ReadSystemClock().now >= next_save_time_) KASKADE_RETURN_IF_ERROR(SaveNextCursor());
     }
-    for (const Change& change : changes) PrintChange(change, options_, selection_);
-    return FlushOutput();
+    return {};
+  }
+
+  Status PrintDeferredDeletes() {
+    std::vector<Change> deletes;
+    const Status status = buckets_.PollReads(deletes);
+    KASKADE_RETURN_IF_ERROR(PrintLines(FormatLines(deletes, options_)));
+    if (!ShouldRetry(status)) return status;
+    ReportWait(status);
+    return {};
+  }
+
+  Status PrintPage(std::vector<Change> changes) {
+    std::erase_if(changes, [&](const Change& change) { return !IsSelected(change, selection_); });
+    if (changes.empty()) return {};
+    const bool is_first_cursor =
+        HasCursor() && saved_cursor_.empty() && access(options_.cursor_file.c_str(), F_OK) != 0;
+    if (HasCursor()) EncodeCursorBefore(changes);
+    if (!options_.json) buckets_.DeferDeletes(changes);
+    const std::string lines = FormatLines(changes, options_);
+    // The output of a first run starts with a change, not with a cursor.
+    const size_t head_size = is_first_cursor && options_.prints_cursor ? lines.find('\n') + 1 : 0;
+    KASKADE_RETURN_IF_ERROR(PrintLines(lines.substr(0, head_size)));
+    if (HasCursor()) KASKADE_RETURN_IF_ERROR(SaveCursor(options_, EncodeBase64(saved_cursor_)));
+    std::string_view unwritten_lines = std::string_view(lines).substr(head_size);
+    const Status status = WriteOutput(unwritten_lines);
+    // A first run that has shown nothing leaves no cursor.
+    if (!status.ok() && is_first_cursor && !options_.prints_cursor && unwritten_lines.size() == lines.size())
+      unlink(options_.cursor_file.c_str());
+    return status;
+  }
+
+  bool HasCursor() const { return options_.prints_cursor || !options_.cursor_file.empty(); }
+
+  // After a crash the consumer may hold any of `changes`. This cursor repeats them, or reports their loss or purge.
+  void EncodeCursorBefore(const std::vector<Change>& changes) {
+    std::optional<ChangeCursor> cursor = ChangeCursor::Deserialize(stream_.GetCursor());
+    KASKADE_CHECK(cursor.has_value());
+    std::vector<RangeReset> resets;
+    for (const Change& change : cursor->RewindBefore(changes))
+      resets.push_back({change.kind == Change::Kind::kLoss, {change.first_hash, change.last_hash}});
+    next_cursor_.clear();
+    saved_cursor_ = EncodeCursor(cursor->Serialize(), std::move(resets));
+  }
+
+  std::string EncodeCursor(std::string stream_cursor, std::vector<RangeReset> resets) const {
+    SavedCursor cursor{options_.target, std::move(stream_cursor)};
+    PrinterState state{buckets_.GetState(), std::move(resets)};
+    if (!state.buckets.buckets.empty() || !state.buckets.deferred_keys.empty() || !state.resets.empty())
+      cursor.printer_state.emplace() = std::move(state);
+    return Encode(cursor);
   }
 
   // Requires: no read is running, and all pages are printed.
   void EncodeNextCursor() {
-    if (!options_.prints_cursor && options_.cursor_file.empty()) return;
-    SavedCursor cursor{options_.target, stream_.GetCursor()};
-    if (auto buckets = buckets_.ListBuckets(); !buckets.empty()) cursor.buckets.emplace() = std::move(buckets);
-    next_cursor_ = Encode(cursor);
+    if (HasCursor()) next_cursor_ = EncodeCursor(stream_.GetCursor(), /*resets=*/{});
   }
 
   Status SaveNextCursor() {
@@ -232,7 +306,6 @@ class StreamPrinter {
     return {};
   }
 
-  Client& client_;
   ChangeStream& stream_;
   const Options& options_;
   const Selection& selection_;
@@ -257,8 +330,17 @@ Status PrintChanges(const CommandLine& command_line, const Options& options) {
   const Result<std::unique_ptr<ChangeStream>> stream =
       ChangeStream::Open(**client, {selection->native_prefix, cursor->stream_cursor, options.skips_existing});
   KASKADE_RETURN_IF_ERROR(stream.status());
-  RecreatedBuckets buckets(cursor->buckets ? *cursor->buckets : std::vector<RecreatedBuckets::NewestBucket>());
-  return StreamPrinter(**client, **stream, options, *selection, std::move(buckets)).PrintStream();
+  const PrinterState state = cursor->printer_state ? *cursor->printer_state : PrinterState();
+  // They lack the versions that JSON shows.
+  if (options.json && !state.buckets.deferred_keys.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "the cursor in {} has {} deferred deletes; run once without --json",
+                     options.cursor_file, state.buckets.deferred_keys.size());
+  }
+  std::vector<Change> resets;
+  for (const auto& [is_loss, range] : state.resets)
+    resets.push_back({is_loss ? Change::Kind::kLoss : Change::Kind::kRescan, {}, range.first, range.last});
+  KASKADE_RETURN_IF_ERROR(PrintLines(FormatLines(resets, options)));
+  return StreamPrinter(**client, **stream, options, *selection, state.buckets).PrintStream();
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <future>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,23 +19,49 @@ bool IsVisibleS3Object(const ObjectInfo& info);
 
 // A bucket that is created again has other native keys, whose changes are in no order with those of its predecessor.
 // Output without the bucket's ID must not end with the predecessor's delete of a name that exists again.
+// So such a delete is deferred until a read has shown that no other bucket of its name has the key.
 class RecreatedBuckets {
  public:
-  // The bucket of the newest put that was shown under one name.
-  struct NewestBucket {
-    gateway::BucketIdentity identity;
-    uint64_t modified_unix_us = 0;
+  // What is stored with the cursor.
+  struct State {
+    std::vector<gateway::BucketIdentity> buckets;  // A put in each was shown, and it may still exist.
+    std::vector<std::string> deferred_keys;        // Native keys.
   };
 
-  explicit RecreatedBuckets(const std::vector<NewestBucket>& buckets);
+  RecreatedBuckets(Client& client, const State& state);
 
-  // Removes each delete whose key exists in a newer bucket of the same name. Removes nothing if it fails.
-  Status RemoveSupersededDeletes(Client& client, std::vector<Change>& changes);
-  // Returns the state to store with the cursor.
-  std::vector<NewestBucket> ListBuckets() const;
+  // Removes from `changes` each delete whose key may exist in another bucket of the same name.
+  void DeferDeletes(std::vector<Change>& changes);
+  // Handles the finished reads and starts further ones, without blocking. Adds each deferred delete that no bucket
+  // supersedes to `changes`. Returns the error of a read, if one has failed; that read is repeated.
+  Status PollReads(std::vector<Change>& changes);
+  bool IsIdle() const { return deferred_deletes_.empty() && bucket_reads_.empty(); }
+  // If true, the caller must wait before it passes further changes.
+  bool IsFull() const;
+  State GetState() const;
 
  private:
-  std::map<std::string, NewestBucket> buckets_;  // By name.
+  using Name = std::pair<std::string, std::string>;  // Of a bucket, and an S3 key.
+  using HeadFuture = std::future<Result<ObjectInfo>>;
+
+  struct BucketRead {
+    std::set<std::string> earlier_ids;  // They had puts before the read, so all but the record's are deleted.
+    HeadFuture record;
+  };
+
+  HeadFuture StartHead(const std::string& key);
+  void AddBucket(const gateway::BucketIdentity& bucket);
+  void DeferDelete(const std::string& native_key);
+  // Removes the IDs of deleted buckets, so that the deletes in the current one need no reads.
+  void PollBucketReads();
+  void StartKeyReads();
+
+  Client& client_;
+  std::map<std::string, std::set<std::string>> bucket_ids_;  // By name.
+  std::map<std::string, BucketRead> bucket_reads_;           // By name.
+  std::map<Name, std::string> deferred_deletes_;             // The values are bucket IDs.
+  std::map<Name, std::vector<HeadFuture>> key_reads_;        // For some of `deferred_deletes_`.
+  Name last_read_name_;
 };
 
 }  // namespace kaskade

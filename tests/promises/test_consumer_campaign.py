@@ -176,7 +176,7 @@ class Campaign:
             destroy_nodes(self.source, lost_nodes)
 
     def save_cursors(self):
-        """Avoids the open bugs of test_lines_after_saved_cursor.py: no cursor is absent, or older than the snapshot."""
+        """Avoids the open bug of test_lines_after_saved_cursor.py: no cursor is absent."""
         self.write_objects(len(NATIVE_KEYS))
         self.check_change_log()
         self.check_mirror()
@@ -187,7 +187,6 @@ class Campaign:
                 restore_site(self.source)
         else:
             save_site(self.source)
-            self.save_cursors()
         self.has_snapshot = not self.has_snapshot
 
     def check_change_log_beside_distant_nodes(self):

@@ -24,6 +24,10 @@ Change MakeRangeChange(Change::Kind kind, HashRange range) {
   return {.kind = kind, .first_hash = range.first, .last_hash = range.last};
 }
 
+auto FindGroup(std::vector<ChangeCursor::Group>& groups, uint32_t hash) {
+  return std::ranges::lower_bound(groups, hash, {}, [](const auto& group) { return group.feed.range.last; });
+}
+
 // An object whose metadata is malformed must not stop the stream. A read of it reports the damage.
 Change MakeObjectChange(const ObjectRecord& record) {
   if (record.kind == EntryKind::kDelete) return {Change::Kind::kDelete, {record.key, record.position}};
@@ -41,10 +45,7 @@ Result<ChangeCursor> ChangeCursor::Open(const ChangeOptions& options, std::strin
   if (options.cursor.empty()) {
     return ChangeCursor{std::move(scope), options.prefix, {{.skips_existing = options.skips_existing}}};
   }
-  const std::optional<CursorEnvelope> envelope = Decode<CursorEnvelope>(options.cursor);
-  const bool is_intact =
-      envelope && envelope->format == kCursorFormat && envelope->crc32c == ComputeCrc32c(envelope->body);
-  std::optional<ChangeCursor> cursor = is_intact ? Decode<ChangeCursor>(envelope->body) : std::nullopt;
+  std::optional<ChangeCursor> cursor = Deserialize(options.cursor);
   if (!cursor) return Status(StatusCode::kInvalidArgument, "the cursor is damaged, or is not one of a change stream");
   if (cursor->scope != scope) {
     return MakeError(StatusCode::kInvalidArgument, "the cursor is for {:?}, and not for {:?}", cursor->scope, scope);
@@ -56,21 +57,50 @@ Result<ChangeCursor> ChangeCursor::Open(const ChangeOptions& options, std::strin
   return *std::move(cursor);
 }
 
+std::optional<ChangeCursor> ChangeCursor::Deserialize(std::string_view bytes) {
+  const std::optional<CursorEnvelope> envelope = Decode<CursorEnvelope>(bytes);
+  const bool is_intact =
+      envelope && envelope->format == kCursorFormat && envelope->crc32c == ComputeCrc32c(envelope->body);
+  return is_intact ? Decode<ChangeCursor>(envelope->body) : std::nullopt;
+}
+
 std::string ChangeCursor::Serialize() const {
   std::string body = Encode(*this);
   const uint32_t crc32c = ComputeCrc32c(body);
   return Encode(CursorEnvelope{kCursorFormat, crc32c, std::move(body)});
 }
 
+// A group's `source` stays, so the result is the cursor of a scan whose latest page ended before those changes.
+std::vector<Change> ChangeCursor::RewindBefore(const std::vector<Change>& changes) {
+  std::vector<Change> resets;
+  for (const Change& change : changes) {
+    const bool is_object = change.kind == Change::Kind::kPut || change.kind == Change::Kind::kDelete;
+    const bool is_reset = change.kind == Change::Kind::kRescan || change.kind == Change::Kind::kLoss;
+    const auto hash = static_cast<uint32_t>(GetKeyHash(change.object.key) >> 32);
+    const HashRange range = is_object ? HashRange{hash, hash} : HashRange{change.first_hash, change.last_hash};
+    if (is_reset) resets.push_back(change);
+    for (auto group = FindGroup(groups, range.first); group != groups.end(); ++group) {
+      FeedCursor& feed = group->feed;
+      if (feed.range.first > range.last) break;
+      // Only a page can end a rescan, so the group must lag.
+      const LogIndex index = is_object ? change.object.version.index : feed.source.index;
+      const bool can_resume = !is_reset && index > 1;
+      // At position 0, rule F3 does not report the purged deletes of keys that were shown before.
+      if (is_object && !can_resume && feed.position != 0)
+        resets.push_back(MakeRangeChange(Change::Kind::kRescan, feed.range));
+      feed.position = can_resume ? std::min(feed.position, index - 1) : 0;
+      group->is_rescanning |= !is_object || !can_resume;
+    }
+  }
+  return resets;
+}
+
 Status ChangeCursor::SetRanges(const std::vector<HashRange>& ranges, std::vector<Change>& changes) {
   std::vector<Group> children;
   std::vector<Change> losses;
-  const auto find_group = [&](uint32_t hash) {
-    return std::ranges::lower_bound(groups, hash, {}, [](const Group& group) { return group.feed.range.last; });
-  };
   for (const HashRange range : ranges) {
-    const auto first = find_group(range.first);
-    const auto last = find_group(range.last);
+    const auto first = FindGroup(groups, range.first);
+    const auto last = FindGroup(groups, range.last);
     if (last != groups.end() && first->feed.range.Contains(range)) {
       children.emplace_back(*first).feed = first->feed.MakeChild(range);
     } else if (last != groups.end() && range == HashRange{first->feed.range.first, last->feed.range.last}) {

@@ -19,7 +19,12 @@ struct ChangeCursor {
 
   // `scope` names the cluster and what the client may see of it.
   static Result<ChangeCursor> Open(const ChangeOptions& options, std::string scope);
+  static std::optional<ChangeCursor> Deserialize(std::string_view bytes);
   std::string Serialize() const;
+
+  // Makes the cursor that follows `changes` one to store before their effects: it repeats them, but still needs a
+  // history that contains them. Returns the rescans and losses that the consumer must store with it, and repeat first.
+  std::vector<Change> RewindBefore(const std::vector<Change>& changes);
 
   // Rule F5: gives `groups` the sorted `ranges`. One that unites several of theirs is of an abandoned split, and adds a
   // loss to `changes`. Fails, and changes nothing, if any other does not lie within one of theirs.
