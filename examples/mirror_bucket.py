@@ -38,7 +38,7 @@ MIGRATIONS = [
     CREATE INDEX IF NOT EXISTS by_hash ON objects (hash);
     CREATE INDEX by_key ON objects (key);
     CREATE INDEX obsolete_keys ON objects (key) WHERE state = -1;
-    ALTER TABLE objects ADD etag DEFAULT '';  -- NULL until the upload of `version` has ended; empty if unknown.
+    ALTER TABLE objects ADD etag DEFAULT '';  -- NULL if the target may lack `version`; empty if unknown.
     ALTER TABLE objects ADD modified_unix_us;  -- NULL if the key's times may decrease, as with versioning.
     ALTER TABLE objects ADD shown_version;
     CREATE TABLE tasks (kind, bucket_id, key, change, due_time, PRIMARY KEY (bucket_id, key));
@@ -282,6 +282,8 @@ class Mirror:
             if has_object(self.source, change["bucket"], change["key"]):
                 self.execute(f"UPDATE objects SET state = {OBSOLETE} WHERE {IS_ROW}", change)
                 return
+            # After a crash the row must not claim that the target still holds its version.
+            self.execute(f"UPDATE objects SET etag = NULL WHERE {IS_ROW}", change, commits=True)
             self.target.delete_object(Bucket=self.target_bucket, Key=change["key"])
         self.execute(f"DELETE FROM objects WHERE {IS_ROW}", change)
 

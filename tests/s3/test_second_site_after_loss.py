@@ -15,6 +15,13 @@ from s3.test_browsers import send_unsigned
 from s3.test_second_site import read_bucket
 
 KEYS = [f"clip-{index:03}" for index in range(200)]
+# Runs the script in its first argument, and exits with 9 after its first DeleteObject.
+EXIT_AFTER_DELETE = """
+import os, runpy, sys
+from botocore.handlers import BUILTIN_HANDLERS
+BUILTIN_HANDLERS.append(("after-call.s3.DeleteObject", lambda **_: os._exit(9)))
+runpy.run_path(sys.argv.pop(1), run_name="__main__")
+"""
 
 
 @pytest.fixture
@@ -80,6 +87,20 @@ def test_interrupted_copy_deletes_what_a_rescan_omits(start_source, s3, bucket, 
     lines = [json.dumps({"change": kind, "first_hash": 0, "last_hash": 2**32 - 1}) for kind in ("rescan", "rescan-end")]
     assert pipeline.handle_changes("\n".join([*lines, ""]).encode()).returncode == 0
     assert read_bucket(s3, bucket) == {}
+
+
+@pytest.mark.long
+def test_object_is_copied_again_if_the_source_loses_its_interrupted_delete(start_source, s3, bucket, monkeypatch):
+    source, client, pipeline = start_source()
+    put_objects(client, ["key"], b"value")
+    pipeline.run_once()
+    with lose_writes(source), monkeypatch.context() as patch:
+        client.delete_object(Bucket=BUCKET, Key="key")
+        patch.setattr(pipeline, "command", [pipeline.command[0], "-c", EXIT_AFTER_DELETE, *pipeline.command[1:]])
+        assert pipeline.handle_changes(pipeline.read_changes()).returncode == 9
+    assert read_bucket(s3, bucket) == {}
+    assert pipeline.run_once() == set()
+    assert read_bucket(s3, bucket) == {"key": b"value"}
 
 
 @pytest.mark.parametrize("loses_bucket", [False, True])
