@@ -184,6 +184,7 @@ class Campaign:
     def save_or_restore_site(self):
         if self.has_snapshot:
             with self.record_loss():
+                self.gateway.close()  # docs/s3-storage.md requires that for a restore of under 10 s.
                 restore_site(self.source)
         else:
             save_site(self.source)
