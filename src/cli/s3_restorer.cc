@@ -41,7 +41,7 @@ RestoreOutcomes S3Restorer::RestoreRecords(S3RecordSpan records) {
     if (record.name.kind != Kind::kBucket || !gateway::HasRecord(record.info)) continue;
     const auto restore_bucket = [&]() -> Result<RestoreOutcome> {
       const std::optional<Bucket> lost = gateway::BucketRecords::DecodeBucket(record.name.bucket.name, record.info);
-      return lost ? RestoreBucket(*lost) : kInternal;
+      return lost ? RestoreBucket(*lost, record.GetRecord()) : kInternal;
     };
     outcomes_.emplace(record.item, CatchS3Error(restore_bucket));
   }
@@ -62,13 +62,27 @@ RestoreOutcomes S3Restorer::RestoreRecords(S3RecordSpan records) {
   return std::move(outcomes_);
 }
 
-std::optional<Bucket> S3Restorer::FindBucket(const Bucket& lost, bool restores) {
+bool S3Restorer::MayBeDeletedSinceFork(const std::string& name, const ObjectRecord* record) {
+  const std::string key = gateway::GetBucketKey(name);
+  if (record != nullptr && record->key == key) {
+    const Result<bool> is_absent = VersionRestorer(quarantine_, session_.GetClient()).IsAbsentSinceFork(key, *record);
+    ThrowIfFailed(is_absent.status());
+    if (*is_absent) return false;
+  }
+  // Until a deletion has written its tombstone, the primary record is its only trace.
+  const std::optional<ObjectInfo> current = session_.Run(session_.GetStorage().Head(key));
+  if (current && current->metadata.contains(gateway::kDeletedBucketName)) return true;
+  return session_.Run(session_.GetBuckets().GetRecords().HasKeys(gateway::BucketIdentity{name, ""}.GetTombstoneKey()));
+}
+
+std::optional<Bucket> S3Restorer::FindBucket(const Bucket& lost, bool restores, const ObjectRecord* record) {
   gateway::BucketCatalog& buckets = session_.GetBuckets();
   if (!session_.Run(session_.GetStorage().CheckBatchSupport()))
     throw gateway::S3Error(gateway::kServiceUnavailable, "S3 records can be restored after `kaskade finish-upgrade`.");
   std::optional<Bucket> bucket = session_.Run(buckets.Find(lost.name));
   if (!restores) return bucket;
   if (!bucket && !session_.Run(buckets.GetRecords().IsDeleted(lost))) {
+    if (!options_.creates && !options_.overwrites && MayBeDeletedSinceFork(lost.name, record)) return std::nullopt;
     if (options_.is_dry_run) return lost;
     session_.Run(gateway::RestoreBucket(buckets, lost));
     bucket = session_.Run(buckets.Find(lost.name));
@@ -79,12 +93,12 @@ std::optional<Bucket> S3Restorer::FindBucket(const Bucket& lost, bool restores) 
   return session_.Run(buckets.Find(lost.name));
 }
 
-RestoreOutcome S3Restorer::RestoreBucket(const Bucket& lost) {
+RestoreOutcome S3Restorer::RestoreBucket(const Bucket& lost, const ObjectRecord& record) {
   const auto is_in_effect = [&](const std::optional<Bucket>& bucket) {
     return bucket && bucket->id == lost.id && (bucket->IsVersioned() || !lost.IsVersioned());
   };
   if (is_in_effect(FindBucket(lost, /*restores=*/false))) return kCurrent;
-  return is_in_effect(FindBucket(lost, /*restores=*/true)) ? kRestored : kInternal;
+  return is_in_effect(FindBucket(lost, /*restores=*/true, &record)) ? kRestored : kInternal;
 }
 
 void S3Restorer::RestoreKey(const std::vector<const QuarantinedS3Record*>& records) {

@@ -15,9 +15,13 @@ class S3Restorer {
 
  private:
   // Returns the bucket with the name of `lost`. If `restores`, it first brings back what the fork has taken of `lost`:
-  // its creation, unless it was deleted since, and its versioning.
-  std::optional<gateway::Bucket> FindBucket(const gateway::Bucket& lost, bool restores);
-  RestoreOutcome RestoreBucket(const gateway::Bucket& lost);
+  // its creation, unless a bucket of that name was deleted since, and its versioning. `record` is a
+  // quarantined primary record or copy of `lost`, if one is known.
+  std::optional<gateway::Bucket> FindBucket(const gateway::Bucket& lost, bool restores,
+                                            const ObjectRecord* record = nullptr);
+  // Whether a bucket with `name` has been deleted, and `record` does not prove that this was before the fork.
+  bool MayBeDeletedSinceFork(const std::string& name, const ObjectRecord* record);
+  RestoreOutcome RestoreBucket(const gateway::Bucket& lost, const ObjectRecord& record);
   // `records` are those of one S3 key.
   void RestoreKey(const std::vector<const QuarantinedS3Record*>& records);
   void RestoreParts(S3RecordSpan records);
