@@ -6,7 +6,10 @@
 
 #include "base/status.h"
 #include "cli/admin_command.h"
+#include "cli/gateway_session.h"
 #include "cli/quorum_override.h"
+#include "gateway/buckets/release_records.h"
+#include "map/hash_range.h"
 #include "monitor/admin/group_release.h"
 #include "wire/admin_json.h"
 
@@ -92,8 +95,25 @@ std::string FormatAssumptions(const Waits& waits) {
                      waits.groups.size(), fmt::join(waits.awaited_nodes, ", "), kAssumptions);
 }
 
+// Tells the gateways that `lineage` has lost no write. `map` is from before the release.
+Status RecordRelease(const AdminSession& session, const std::string& config_path, const ClusterMap& map,
+                     const ReleasePlan& plan, Epoch lineage) {
+  if (plan.groups.empty() || !map.HasVersion(ClusterVersion::kUpgradedClients)) return {};  // No group-local keys.
+  std::vector<gateway::ReleasedGroup> groups(plan.groups.size());
+  std::ranges::transform(plan.groups, groups.begin(), [&](const GroupRelease& release) {
+    return gateway::ReleasedGroup{.hash = uint64_t{GetGroupRange(map, release.group).first} << 32,
+                                  .previous_lineage = map.groups[release.group].lineage};
+  });
+  const Result<std::unique_ptr<GatewaySession>> gateway_session = GatewaySession::Open(config_path, session.timeout);
+  KASKADE_RETURN_IF_ERROR(gateway_session.status());
+  return CatchS3Error([&] {
+    (*gateway_session)->Run(gateway::WriteReleaseRecords((*gateway_session)->GetStorage(), groups, lineage));
+    return Status();
+  });
+}
+
 // Confirms `waits` with the nodes themselves, and commits the release.
-Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
+Status ReleaseWaits(const AdminSession& session, const std::string& config_path, const Waits& waits) {
   const Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
   for (const GroupId group : waits.groups) KASKADE_RETURN_IF_ERROR(FindLeaf(*map, group).status());
@@ -113,7 +133,14 @@ Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
                      : session.client.InspectNodes(groups_by_node, kReportTimeout);
   });
   KASKADE_RETURN_IF_ERROR(plan.status());
-  KASKADE_RETURN_IF_ERROR(session.CallMonitor(MakeReleaseRequest(*plan)).status());
+  const Result<json> reply = session.CallMonitor(MakeReleaseRequest(*plan));
+  KASKADE_RETURN_IF_ERROR(reply.status());
+  if (const Status status = RecordRelease(session, config_path, *map, *plan, reply->at("epoch")); !status.ok()) {
+    fmt::print(stderr,
+               "warning: not every group has recorded its release, so S3 bucket policies, CORS rules and lifecycle "
+               "rules may have to be put again: {}\n",
+               status.message());
+  }
   if (plan->damaged_groups.empty()) return {};
   return MakeError(StatusCode::kCorrupted,
                    "released {} more, but the best log of the groups {} has a damaged entry that the absent node may "
@@ -122,7 +149,7 @@ Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
 }
 
 // Repeats until nothing waits, since rows change meanwhile.
-Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, Waits waits) {
+Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, const std::string& config_path, Waits waits) {
   const std::set<NodeId> confirmed_nodes = waits.awaited_nodes;
   const TimePoint deadline = ReadSystemClock().now + session.timeout;
   std::set<GroupId> released_groups;
@@ -130,7 +157,7 @@ Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, Waits wai
   while (!waits.IsEmpty()) {
     if (!std::ranges::includes(confirmed_nodes, waits.awaited_nodes)) {
       status = MakeError(StatusCode::kConditionFailed, "more groups wait than were shown; run the command again");
-    } else if (status = ReleaseWaits(session, waits); status.ok()) {
+    } else if (status = ReleaseWaits(session, config_path, waits); status.ok()) {
       released_groups.insert(waits.groups.begin(), waits.groups.end());
     } else if (status.code() == StatusCode::kConditionFailed && ReadSystemClock().now < deadline) {
       status = {};
@@ -143,7 +170,7 @@ Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, Waits wai
   return released_groups;
 }
 
-Status TrustDisks(const AdminSession& session, const TrustOptions& options) {
+Status TrustDisks(const AdminSession& session, const std::string& config_path, const TrustOptions& options) {
   const Result<std::optional<QuorumOverride>> plan = PlanQuorumOverride(session);
   KASKADE_RETURN_IF_ERROR(plan.status());
   const std::vector<NodeId> missing_witnesses = *plan ? (*plan)->missing_witnesses : std::vector<NodeId>();
@@ -177,7 +204,7 @@ Status TrustDisks(const AdminSession& session, const TrustOptions& options) {
     fmt::print(stderr, "{}\n", FormatAssumptions(*waits));
     if (!options.is_confirmed) KASKADE_RETURN_IF_ERROR(AskForConfirmation(kConfirmation));
   }
-  const Result<std::set<GroupId>> groups = ReleaseAllWaits(session, *waits);
+  const Result<std::set<GroupId>> groups = ReleaseAllWaits(session, config_path, *waits);
   KASKADE_RETURN_IF_ERROR(groups.status());
   result["groups"] = *groups;
   session.PrintResult(result, fmt::format("{} waiting groups released", groups->size()));
@@ -190,7 +217,10 @@ void AddTrustCommand(CommandLine& command_line) {
   auto options = std::make_shared<TrustOptions>();
   CLI::App& command = AddAdminCommand(
       command_line, "trust-disks", "Release the groups that wait for an absent node after a power cut; erases nothing",
-      [options](const AdminSession& session) { return TrustDisks(session, *options); }, kDefaultTimeoutSeconds);
+      [options, &command_line](const AdminSession& session) {
+        return TrustDisks(session, *command_line.GetConfigPath(), *options);
+      },
+      kDefaultTimeoutSeconds);
   command.add_flag("--dry-run", options->is_dry_run, "Only show the groups, and what their release assumes");
   command.add_flag("--yes", options->is_confirmed, "Do not ask for confirmation");
 }

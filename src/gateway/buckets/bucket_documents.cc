@@ -8,6 +8,7 @@
 #include "base/instrumentation.h"
 #include "base/log.h"
 #include "gateway/buckets/bucket_fences.h"
+#include "gateway/buckets/release_records.h"
 #include "gateway/runtime/task_group.h"
 
 namespace kaskade::gateway {
@@ -19,6 +20,9 @@ constexpr size_t kWriteQuorum = 6;
 constexpr size_t kTrustedQuorum = kReplicaCount + 1 - kWriteQuorum;
 // It waits for one further reply, so a write also survives one loss that no lineage shows.
 constexpr size_t kReadQuorum = kTrustedQuorum + 1;
+// A released group serves before `trust-disks` can write its record. A read that waited for the group arrives in
+// between, and caches would store its 403.
+constexpr Duration kReleaseRecordDelay = 1s;
 
 // Of a replica: the lineage of its group that was known before the quorum read on which its revision is based.
 constexpr const char* kLineageName = "s3.lineage";
@@ -39,20 +43,29 @@ enum class ReadPurpose : uint8_t {
 
 // What the replies to one read of all replicas have shown so far.
 struct Replies {
-  bool HasQuorum() const { return reply_count >= kReadQuorum && trusted_count >= kTrustedQuorum; }
-  bool IsQuorumImpossible() const { return reply_count - trusted_count > kReplicaCount - kTrustedQuorum; }
-  bool NeedsRepair() const { return has_different_revisions || trusted_count < reply_count; }
+  bool HasQuorum() const {
+    return (reply_count >= kReadQuorum && trusted_count >= kTrustedQuorum) ||
+           (is_legacy_text && reply_count == kReplicaCount);
+  }
+  bool IsQuorumImpossible() const {
+    return !is_legacy_text && reply_count - trusted_count > kReplicaCount - kTrustedQuorum;
+  }
+  bool NeedsRepair() const { return has_different_revisions || has_unconfirmed_replica; }
 
   std::array<uint64_t, kReplicaCount> lineages{};  // From before the read. Not for ReadPurpose::kText.
   size_t reply_count = 0;
   size_t trusted_count = 0;
   bool has_different_revisions = false;
+  bool has_unconfirmed_replica = false;
   Revision newest;
+  // Release 0.3.0 has written the text of `newest`. It recorded neither lineages nor releases, so the text may have
+  // been in force since a restart of its groups. It stays so if no replica has a newer revision.
+  bool is_legacy_text = false;
   bool has_dropped_text = false;  // Of `newest`, which a quorum has.
   uint64_t highest_claim = 0;
 };
 
-// A replica is trusted unless its group's lineage is higher than this. Earlier releases wrote no kLineageName.
+// A replica is trusted unless its group's loss lineage is above this. Earlier releases wrote no kLineageName.
 uint64_t GetConfirmedLineage(const std::optional<ObjectInfo>& info) {
   if (!info || !HasRecord(*info)) return 0;
   return FindRecord<uint64_t>(*info, kLineageName).value_or(info->version.term);
@@ -96,14 +109,21 @@ Task<> ReadReplica(Replicas replicas, size_t replica, ReadPurpose purpose, std::
   }
   const KeyLocation location = co_await replicas.storage.Locate(key);
   const DocumentRecord record = GetDocumentRecord(info);
-  bool is_trusted = GetConfirmedLineage(info) >= location.lineage && (!info || HasRecord(*info));
+  const uint64_t confirmed_lineage = GetConfirmedLineage(info);
+  uint64_t loss_lineage = location.lineage;
+  if (confirmed_lineage < loss_lineage) loss_lineage = co_await ReadLossLineage(replicas.storage, GetKeyHash(key));
+  bool is_trusted = confirmed_lineage >= loss_lineage && (!info || HasRecord(*info));
+  const bool is_legacy_text = info && !text.empty() && HasRecord(*info) && !info->metadata.contains(kLineageName);
   if (KASKADE_PLANTED_BUG("s3_rolled_back_document_is_trusted")) is_trusted = true;
   if (replies->reply_count++ != 0 && record != replies->newest.record) replies->has_different_revisions = true;
   if (is_trusted) ++replies->trusted_count;
+  if (!is_trusted || confirmed_lineage < location.lineage) replies->has_unconfirmed_replica = true;
   if (record > replies->newest.record) {
     replies->newest = {record, std::move(text)};
     replies->has_dropped_text = false;
+    replies->is_legacy_text = false;
   }
+  if (is_legacy_text && record == replies->newest.record) replies->is_legacy_text = true;
 }
 
 // Returns once the replies have a quorum. Without one, a write needs them all, since it must exceed every sequence.
@@ -182,14 +202,11 @@ Task<> RepairAfterRead(Replicas replicas, TaskGroup reads, std::shared_ptr<Repli
   }
 }
 
-}  // namespace
-
-Task<std::string> BucketDocument::Read() {
-  const Replicas replicas{storage_, key_prefix_};
+Task<std::string> ReadText(Replicas replicas, bool& is_suspended) {
   const auto replies = std::make_shared<Replies>();
-  TaskGroup reads(storage_);
+  TaskGroup reads(replicas.storage);
   co_await ReadQuorum(replicas, ReadPurpose::kText, reads, replies);
-  is_suspended_ = !replies->HasQuorum() && !replies->newest.text.empty();
+  is_suspended = !replies->HasQuorum() && !replies->newest.text.empty();
   if (!replies->HasQuorum()) co_return std::string();
   std::string text(replies->newest.text.view());
   // The read of an unavailable replica keeps `replies` long after the request has released its memory.
@@ -197,8 +214,18 @@ Task<std::string> BucketDocument::Read() {
     replies->newest.text = Bytes();
     replies->has_dropped_text = true;
   }
-  TaskGroup(storage_).Start(RepairAfterRead(replicas, reads, replies));
+  TaskGroup(replicas.storage).Start(RepairAfterRead(replicas, reads, replies));
   co_return text;
+}
+
+}  // namespace
+
+Task<std::string> BucketDocument::Read() {
+  const Replicas replicas{storage_, key_prefix_};
+  std::string text = co_await ReadText(replicas, is_suspended_);
+  if (!is_suspended_) co_return text;
+  co_await storage_.SleepUntil(storage_.GetExecutor().ReadClock().now + kReleaseRecordDelay);
+  co_return co_await ReadText(replicas, is_suspended_);
 }
 
 // A sequence is claimed at a quorum before any replica gets it, so every later write sees it, even if this one fails.

@@ -101,6 +101,17 @@ TEST_P(RecordRollbackTest, DocumentWithTooFewIntactReplicasIsSuspendedUntilItIsW
   EXPECT_FALSE(document_.IsSuspended());
 }
 
+TEST_P(RecordRollbackTest, DocumentOfRelease030StaysInForceInRestartedGroups) {
+  ASSERT_EQ(WriteDocument("text"), kOk);
+  for (const std::string& key : cluster_.GetKeys(bucket_.GetDocumentPrefix(kPolicyDocument)))
+    ASSERT_EQ(client_.objects.at(key).info.metadata.erase("s3.lineage"), 1);
+  SaveBackup();
+  RollBackReplicas(0, 9);
+  EXPECT_EQ(client_.Run(document_.Read()), "text");
+  SetUnavailableReplicas(0, 4);
+  EXPECT_EQ(client_.Run(document_.Read()), "text") << "the first read has confirmed the replicas";
+}
+
 TEST_P(RecordRollbackTest, DocumentThatWasNeverWrittenIsAbsentInRestartedGroups) {
   RollBackReplicas(0, 9);
   EXPECT_EQ(client_.Run(document_.Read()), "");

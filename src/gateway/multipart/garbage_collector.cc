@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/instrumentation.h"
+#include "gateway/buckets/release_records.h"
 #include "gateway/lifecycle/rule_permission.h"
 #include "gateway/multipart/upload_records.h"
 #include "gateway/runtime/task_group.h"
@@ -118,7 +119,8 @@ Task<> CollectGarbage(Storage& storage, ObjectInfo garbage) {
 }
 
 Task<> ExpireUpload(Storage& storage, ObjectInfo open_upload, RulePermission* permission) {
-  const bool keeps_parts = co_await storage.MayBeRolledBack(open_upload);
+  const uint64_t loss_lineage = co_await ReadLossLineage(storage, GetKeyHash(open_upload.key));
+  const bool keeps_parts = open_upload.version.term < loss_lineage;
   Batch batch = MakeUploadDiscard(open_upload.key, open_upload.version);
   if (keeps_parts) batch.side_records.clear();
   Task<WriteResult> discard =

@@ -1,6 +1,7 @@
 #include "gateway/multipart/multipart.h"
 
 #include "base/instrumentation.h"
+#include "gateway/buckets/release_records.h"
 #include "gateway/legacy/open_upload_converter.h"
 #include "gateway/multipart/garbage_collector.h"
 #include "gateway/runtime/task_group.h"
@@ -293,10 +294,10 @@ Task<> MultipartStore::Abort(const ObjectName& name, std::string upload_id) {
   const UploadTarget target = co_await FindTarget(name, std::move(upload_id));
   const std::string open_key = target.GetOpenKey();
   // As in ExpireUpload, an upload whose completion may be lost ends without garbage.
-  const KeyLocation location = co_await storage_.Locate(open_key);
+  const uint64_t loss_lineage = co_await ReadLossLineage(storage_, GetKeyHash(open_key));
   std::optional<ObjectInfo> record;
-  if (location.lineage != 0) record = co_await storage_.Head(open_key);
-  if (record && record->version.term < location.lineage) {
+  if (loss_lineage != 0) record = co_await storage_.Head(open_key);
+  if (record && record->version.term < loss_lineage) {
     const bool is_ended = co_await storage_.Delete(open_key, RequireVersion(record->version));
     if (is_ended) co_return;
   }
