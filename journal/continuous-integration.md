@@ -154,15 +154,38 @@ The long cases then ran on commit 8fb3eca beside a build, without the installati
 four downloads ended with "the old version is gone". That was [a bug in the store](bugs/slow-removal-ends-downloads.md).
 
 On the last code of release 0.3.0 the gate took 579 to 667 s with warm caches, at load averages of 100 to 150. Three runs in a row failed one case each, for the three [causes above](#later-causes), the next three passed, and the two after those failed.
-So the gate has not passed five times in a row. Neither of the last two failures is fixed, and both causes are guesses:
+So that release's gate never passed five times in a row. The [next section](#repeating-the-stages-in-bulk) has the causes of the last two.
 
-| Case | Symptom | Likely cause |
+`scripts/test all` on 78eaaac2 passed the gate's stages, 335 long cases, 120,000 new seeds, ASan and the fuzzers in 3,442 s, and so far has never passed whole. TSan reported one race between two of RocksDB's own accesses, in `index_process_test`.
+An experiment has since [shown it to be false](bugs/thread-sanitizer-report-in-rocksdb.md).
+
+## Repeating the stages in bulk
+
+After release 0.3.0 we ran the cluster stage with new seeds on 14 workers that shared 6 cores with builds, at load averages of 100 to 340. One pass took 18 to 24 minutes, and the first 4,700 core-seconds.
+The aim was 20 runs of each case. We reached 4 passes of the cluster stage, on four commits; 4 to 9 more runs of most new cases; and 14 of the unit tests, of which 4 included the new ones.
+
+Three of the four passes showed intermittent failures that no earlier run had, so more remain. Most causes were in the product, and had one form: a command decided from one sample, or within a fixed time, what a routine failover or a slow etcd can change.
+
+| Case | Cause | Change |
 |---|---|---|
-| `DamageTest.FinishedScrubCoversTheRecordsOfItsStartAcrossARestart` | The scrubbed index is 0 after the restart | The test closes the store before the finished pass is saved |
-| `test_restart_starts_etcd_members_whose_data_was_deleted[wiped_members1-False]` | The wiped etcd member panics with `tocommit(30) is out of range` | The sole survivor still leads, and remembers that member's log. The test bed should wait until it has stepped down. |
+| `test_trust_disks_succeeds_while_the_monitors_commit[100]` | [A fence of 3 s](bugs/fence-ends-before-release.md) | Product |
+| `test_release_with_intact_disks_loses_nothing[1-2]`, `test_a_group_that_a_rollback_endangers_needs_a_second_confirmation` | [`trust-disks` decided from one `status`](bugs/trust-disks-fails-during-failover.md) | Product |
+| `test_clean_cluster_is_not_reported_unavailable` | [An isolated monitor beside a slow leader](bugs/isolated-monitor-outruns-slow-leader.md) | Product |
+| `test_declare_lost_fails_if_a_named_node_answers[slow_network]` | [Changes of the lead dropped queries](bugs/queries-restart-with-each-leader.md) | Product |
+| `test_stop_of_joining_nodes`, `test_nodes_are_destroyed` | [A routine new term](bugs/commands-fail-beside-new-terms.md) | Product |
+| `test_report_describes_a_failure_and_a_rejoin` | [A clean sample before the down mark](bugs/bench-clean-before-detection.md) | Product |
+| `DamageTest.FinishedScrubCoversTheRecordsOfItsStartAcrossARestart` | [A stop dropped a queued write](bugs/stop-drops-finished-scrub.md) | Product |
+| `test_restart_starts_etcd_members_whose_data_was_deleted` | [etcd's leader outlasts its quorum](bugs/wiped-etcd-member-meets-old-leader.md) | Test bed |
+| `test_retry_of_a_write_with_one_copy_is_not_acknowledged` | It chose the primary before its first puts, during which a ballot could replace it. And its kill must come within 200 ms of the writes, or a stall mark proves them uncommitted, and their retries rightly succeed. | It chooses the primary afterwards, and polls every 5 ms instead of 50. The 200 ms remain a race: 1 of 96 runs lost it before, and 0 of 48 after. |
+| `test_the_marks_settle_and_one_site_serves[nodes_and_monitors]` | It took 4 s without a mark for the settled state, but the first verdict needed 6 s | It first requires a down mark, which is stricter |
+| `test_crashes_during_index_merges` | Each of its six crashes needs a merge of over 4 MiB. It once missed so many that the store was full first. | **Open.** Slower syncs, which should lengthen a merge, did not shorten the waits. |
+| `test_s3_object_with_an_unproven_version_is_unreadable_until_it_is_restored[False]`, 1 of 5 runs | A ballot during its last put let the commit share that put's batch, so the version was proven | **Open** |
+| `test_upload_that_is_open_again_keeps_the_parts_of_its_object[expiry]`, 1 of 9 runs | `restore --all` exits with 2: `The multipart upload does not exist`. Not analysed. | **Open** |
 
-`scripts/test all` on 78eaaac2 passed the gate's stages, 335 long cases, 120,000 new seeds, ASan and the fuzzers in 3,442 s, and so far has never passed whole. TSan reported one race between two of RocksDB's own accesses, in `index_process_test`: `Version::Unref`
-frees what `CompactRange` has compared. The library is not instrumented, so TSan cannot see its atomic reference counts, and this is probably a false report. That is not confirmed, and it is not suppressed.
+The first three failures of the table had left no logs. Their causes come from reading, and from new tests that give the same error without the fix, or for the fence from a unit test.
+
+A wrong guess: in the retry test I first blamed the client, which sends only four writes to a stalled group, and gave each write its own client. That raised the failures from 1 to 4 of 64, since new clients cause more ballots.
+The primary's journal then showed that it had quarantined and rewritten the setup's own puts.
 
 ## Earlier findings
 
