@@ -44,6 +44,10 @@ class Consumer:
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         os.close(descriptor)
         self.mount.close()
+        # The unmount is lazy, and a mount of the same file could reuse the loop device with the dead file system.
+        copy_path = self.image_path.with_suffix(".copy")
+        subprocess.run(["cp", "--sparse=always", self.image_path, copy_path], check=True)
+        copy_path.replace(self.image_path)
         self.mount_image()
 
     def get_last_write_time(self):
