@@ -29,3 +29,5 @@ A collision in the modification clock only shares a deadline. The completion of 
 
 **Tests.** `RandomWorkload::EnableCollisions` gives four keys each hash, in batches and in installed records. It runs in `Collisions/ModelTest` (checkpoints, merges, forks, restarts), `Collisions/CrashTest` (power losses) and the last layout of `RandomStoreSalvageTest`.
 `StoredFormatTest` opens a sample of format 6.
+
+**Second round.** The new model test aborted in about half of its runs, which a model tester of the gate noticed. The checkpoint also writes the last changes of a deleted group, and there the bound on the stored indexes kept its default of 0, so no stored suffix was avoided. The default is now the highest index, which only costs a scan.

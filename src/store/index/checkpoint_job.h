@@ -16,7 +16,7 @@ struct GroupChanges {
   GroupInstance GetInstance() const { return index->instance(); }
 
   GroupIndex::Pointer index;
-  LogIndex max_stored_index = 0;  // No record in `index` has a higher one.
+  LogIndex max_stored_index = UINT64_MAX;  // No record in `index` has a higher one.
   std::shared_ptr<const ChangeList> changes;
   InheritedChunks inherited_result_chunks;
   std::deque<RequestResult> new_results;
