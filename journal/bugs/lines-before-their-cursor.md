@@ -20,7 +20,6 @@ A `rescan` or `loss` of the batch is stored beside it and printed first by the n
 
 **Cost.** One more cursor for each batch that has lines: up to 20 a second with `--follow`, and one for each 1,000 lines of a scan, each of about 40 bytes for each group. With a file that is a sync of the output and of the cursor. A scan of 20,000 keys into a file took 62 to 65 ms instead of 45 to 84 ms (0.3.0) with 12 groups, and 102 to 120 ms instead of 65 to 90 ms with 1,024 groups, in three alternate runs on a busy machine.
 
-**Left.** With `--print-cursor`, a first run prints one change before its first cursor, since `test_table_of_release_0_3_is_continued` reads the first line as a change. A crash between those two lines is still expected to fail.
-The library's `GetCursor` has no write-ahead form. A program whose effects are not stored in one transaction with the cursor has the same window.
+**Left.** The library's `GetCursor` has no write-ahead form. A program whose effects are not stored in one transaction with the cursor has the same window.
 
 **Tests.** `tests/promises/test_lines_after_saved_cursor.py`, and `ChangeCursorTest`. The consumers' campaign no longer saves its cursors after a snapshot.

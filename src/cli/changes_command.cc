@@ -261,11 +261,8 @@ class StreamPrinter {
     if (HasCursor()) EncodeCursorBefore(changes);
     if (!options_.json) buckets_.DeferDeletes(changes);
     const std::string lines = FormatLines(changes, options_);
-    // The output of a first run starts with a change, not with a cursor.
-    const size_t head_size = is_first_cursor && options_.prints_cursor ? lines.find('\n') + 1 : 0;
-    KASKADE_RETURN_IF_ERROR(PrintLines(lines.substr(0, head_size)));
     if (HasCursor()) KASKADE_RETURN_IF_ERROR(SaveCursor(options_, EncodeBase64(saved_cursor_)));
-    std::string_view unwritten_lines = std::string_view(lines).substr(head_size);
+    std::string_view unwritten_lines = lines;
     const Status status = WriteOutput(unwritten_lines);
     // A first run that has shown nothing leaves no cursor.
     if (!status.ok() && is_first_cursor && !options_.prints_cursor && unwritten_lines.size() == lines.size())

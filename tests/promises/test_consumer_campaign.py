@@ -175,12 +175,6 @@ class Campaign:
             apply_faults(self.source, "restart", *stale_nodes)
             destroy_nodes(self.source, lost_nodes)
 
-    def save_cursors(self):
-        """Avoids the open bug of test_lines_after_saved_cursor.py: no cursor is absent."""
-        self.write_objects(len(NATIVE_KEYS))
-        self.check_change_log()
-        self.check_mirror()
-
     def save_or_restore_site(self):
         if self.has_snapshot:
             with self.record_loss():
@@ -250,7 +244,6 @@ class Campaign:
             self.check_change_log_beside_distant_nodes: 1, self.check_mirror: 1,
         }
         checks = [self.check_change_log, self.check_index_server, self.check_mirror, self.check_expiry]
-        self.save_cursors()
         for step in self.generator.choices([*weights], [*weights.values()], k=STEP_COUNT):
             print(time.strftime("%T"), step.__name__)
             step()

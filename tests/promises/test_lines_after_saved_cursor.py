@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from promises.test_index_after_loss import restore_site, save_site
 from s3.test_clock_step_after_purge import purge_tombstones
 
@@ -39,7 +39,7 @@ def test_restore_that_loses_a_shown_put_is_reported(start_cluster, has_trigger):
     assert_promise("loss" in consume_changes(cluster), "the consumer keeps a lost object, and knows of no loss")
 
 
-@parametrize_trigger(mark_known_issue("with --print-cursor, the first line of a first run precedes every cursor"))
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_delete_after_an_interrupted_first_run_is_reported(start_cluster, has_trigger):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.put_object("key", b"value")

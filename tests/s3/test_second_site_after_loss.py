@@ -215,7 +215,7 @@ def test_table_of_release_0_3_is_continued(start_source, s3, bucket, tmp_path):
     _, client, pipeline = start_source()
     put_objects(client, ["key"], b"value")
     s3.put_object(Bucket=bucket, Key="key", Body=b"value")
-    change = json.loads(pipeline.read_changes().splitlines()[0])
+    change = next(line for line in map(json.loads, pipeline.read_changes().splitlines()) if line["change"] == "put")
     with contextlib.closing(sqlite3.connect(tmp_path / "objects.sqlite")) as database, database:
         database.executescript("CREATE TABLE objects (bucket, bucket_id, key, hash, version, state,"
                                " PRIMARY KEY (bucket_id, key)); CREATE INDEX by_hash ON objects (hash);")
