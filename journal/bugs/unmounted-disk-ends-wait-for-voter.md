@@ -25,11 +25,13 @@ A renewed ID now keeps the lower half of the old one, so the monitors can tell i
 
 Five more fault tests then still hung: after a power cut of everything, they destroy one disk and expect service without a command. No node can tell that from this bug, since the disks that it sees are the same. Only the operator knows, and `declare-lost` needs running monitors and also gives up payloads. So a file named `replacement` on the new disk now says it, which an unmounted disk can never show. The test bed's `wipe` creates that file, as the runbook does; the tests are unchanged. A time limit on the wait was rejected, since it would only lose the write later.
 
+At first a replacement superseded every other store of its node, for its whole life. An independent model tester of that fix lost a put with it: the node had later run on another store, and then returned to the replacement. The monitors now flag the earlier stores once, at the replacement's first boot.
+
 **Why the simulator missed it.** It lost no disk after an undetected rollback, and counted an unmounted disk as lost. It now unmounts another voter beside such a rollback, and always returns that disk.
 
 **Cost.** Availability: if a voter's disk is replaced while another voter cannot prove its own intact, as after a site's power cut, and the new disk is not marked as a replacement, the group needs `declare-lost` or `trust-disks`. It served by itself before, wrongly if a disk had been rolled back.
 `declare-lost` starts a term in each group that still has the lost node as a voter.
 
-**Open.** Generation 0 starts no lineage, so the writes of a given-up disk that returns after all are only `truncated`, as an independent model tester of this fix showed. `declare-lost` should restart a group that reports the wait, as `trust-disks` does. A `replacement` file that an operator creates beneath an unmounted mount point ends the wait at each later start without the disk. A primary that retains the value before a lost write takes a replaced voter's silence for a denial, and goes on without the copy. The key is then unreadable, never wrong, but `restore-previous` has nothing.
+**Open.** Generation 0 starts no lineage, so the writes of a given-up disk that returns after all are only `truncated`, as an independent model tester of this fix showed. `declare-lost` should restart a group that reports the wait, as `trust-disks` does. A primary that retains the value before a lost write takes a replaced voter's silence for a denial, and goes on without the copy. The key is then unreadable, never wrong, but `restore-previous` has nothing.
 
 **Tests.** `tests/promises/test_unmounted_voter.py`, `RollbackTest.VoterWhoseNodeHasAnotherStoreIsAwaited`, and the planted bug `empty_disk_ends_wait`. `RollbackTest.VoterWhoseStoreIsGoneIsNotAwaited` asserted the bug; its successor gives the store up first.

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "map/ballot.h"
+#include "monitor/former_stores.h"
 
 namespace kaskade {
 
@@ -115,6 +116,7 @@ std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) 
   if (!is_same_store) {
     if (former == stores.end() || KASKADE_PLANTED_BUG("reinstate_rolled_back_store")) return std::nullopt;
     seen = *former;
+    seen.boot_count &= ~kReplacedStoreFlag;
   }
   const bool is_older = (request.boot_count <= seen.boot_count && !KASKADE_PLANTED_BUG("ignore_boot_count")) ||
                         request.durable_sequence < seen.sequence;

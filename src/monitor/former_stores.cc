@@ -68,11 +68,21 @@ void ReinstateReturnedStores(EpochBuilder& builder) {
   }
 }
 
+void FlagReplacedStores(NodeLedger& ledger, uint64_t new_store_id) {
+  if (!IsReplacementStoreId(new_store_id)) return;
+  for (FormerStore& store : ledger.former_stores) store.boot_count |= kReplacedStoreFlag;
+}
+
+bool IsSuperseded(const FormerStore& store, const NodeLedger& ledger) {
+  return IsRenewedStoreId(ledger.store_id, store.store_id) ||
+         ((store.boot_count & kReplacedStoreFlag) != 0 && store.store_id != ledger.store_id);
+}
+
 void EndWaitsForSupersededStores(EpochBuilder& builder, const std::map<NodeId, std::vector<GroupId>>& groups_by_node) {
   for (const auto& [node, groups] : groups_by_node) {
     const NodeLedger ledger = builder.GetLedger(node);
     for (const FormerStore& store : ledger.former_stores) {
-      if (!SupersedesStore(ledger.store_id, store.store_id)) continue;
+      if (!IsSuperseded(store, ledger)) continue;
       for (const GroupId group : groups) {
         const Member voter{node, store.generation};
         if (!Contains(builder.GetRow(group).voters, voter)) continue;

@@ -9,6 +9,9 @@
 
 namespace kaskade {
 
+// In FormerStore::boot_count: a replacement has followed that store.
+inline constexpr uint64_t kReplacedStoreFlag = uint64_t{1} << 63;
+
 // Remembers the current store of `node`, whose highest durable sequence seen is `sequence`, and forgets the former
 // stores that no row names. Call it before the node gets its next generation.
 void RecordFormerStore(EpochBuilder& builder, NodeId node, Sequence sequence);
@@ -22,8 +25,15 @@ void ReinstateReturnedStores(EpochBuilder& builder);
 // of the payloads that all others lack.
 void ForgetDeclaredStores(EpochBuilder& builder);
 
-// Gives kLostGeneration to each awaited voter whose disk is known to have failed: its node runs on a declared
-// replacement, or on the same data under a renewed store ID, after a salvage or a detected rollback.
+// Call when a node boots on a store that has never been a member. Only the stores before a replacement are destroyed,
+// so its later return states nothing.
+void FlagReplacedStores(NodeLedger& ledger, uint64_t new_store_id);
+
+// Whether the disk of `store` is known to have failed: a replacement has followed it, or its node runs on the same data
+// under a renewed store ID, after a salvage or a detected rollback.
+bool IsSuperseded(const FormerStore& store, const NodeLedger& ledger);
+
+// Gives kLostGeneration to each awaited voter whose store is superseded.
 void EndWaitsForSupersededStores(EpochBuilder& builder, const std::map<NodeId, std::vector<GroupId>>& groups_by_node);
 
 }  // namespace kaskade

@@ -94,3 +94,24 @@ def test_put_of_a_disk_that_returns_after_the_command_is_quarantined(start_clust
 
     wait_until(lambda: b"key " in list_quarantine() + list_quarantine("--truncated"), "the put is kept")
     assert_promise(b"key " in list_quarantine(), list_quarantine("--truncated"))
+
+
+@pytest.mark.long
+def test_former_replacement_does_not_end_the_wait_for_a_later_store(start_cluster):
+    cluster = start_cluster(groups=1, index_servers=0)
+    for node in range(6):
+        cluster.replace_disk(node)
+        cluster.wait_until_clean()
+        apply_faults(cluster, "stop", node)
+        (cluster.directory / f"node-{node}/data").rename(cluster.directory / f"replacement-{node}")
+        apply_faults(cluster, "restart", node)
+        wait_until(lambda: cluster.get_node_status(node)["generation"] == 3, "the node runs on its third store")
+        cluster.wait_until_clean()
+    holder = cut_power_after_put(cluster, rolls_back=True)
+    apply_faults(cluster, "stop", holder)
+    (cluster.directory / f"node-{holder}/data").rename(cluster.directory / "empty-store")
+    (cluster.directory / f"replacement-{holder}").rename(cluster.directory / f"node-{holder}/data")
+    apply_faults(cluster, "restart", holder)
+    assert cluster.run("get", "key", "-", "--timeout-s", 5, check=False).returncode == UNAVAILABLE
+    mount_disk(cluster, holder)
+    assert cluster.get_object("key") == create_payload(NEW_VALUE)

@@ -1,7 +1,7 @@
 #include "simulation/fault_injector.h"
 
 #include "base/instrumentation.h"
-#include "base/store_id.h"
+#include "monitor/former_stores.h"
 #include "simulation/describe.h"
 
 namespace kaskade::simulation {
@@ -311,7 +311,7 @@ void FaultInjector::GiveUpAwaitedStoresPeriodically() {
           const bool has_returned = ledger.store_id != cluster_.nodes[voter.node].GetImage().identity.store_id;
           // The monitors must end that wait by themselves.
           const bool is_superseded = std::ranges::any_of(ledger.former_stores, [&](const FormerStore& store) {
-            return store.generation == voter.generation && SupersedesStore(ledger.store_id, store.store_id);
+            return store.generation == voter.generation && IsSuperseded(store, ledger);
           });
           if (Contains(awaited.nodes, voter.node) && !map.IsCurrent(voter) && !will_return && !has_returned &&
               !is_superseded)

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/instrumentation.h"
+#include "monitor/boot_registry.h"
 #include "monitor/former_stores.h"
 #include "monitor/placement/mass_failure.h"
 
@@ -77,6 +78,7 @@ void NodePolicy::ApplyBoots(EpochBuilder& builder, const std::vector<BootRequest
     NodeLedger& ledger = builder.EditLedger(request.node);
     if (NeedsNewGeneration(record, ledger, request.store_id)) {
       RecordFormerStore(builder, request.node, sequences_.GetSequence(request.node));
+      if (FindNewestEpoch(request) == 0) FlagReplacedStores(ledger, request.store_id);
       ++record.generation;
       ledger.load_percent = 100;
       record.slow = record.full = false;

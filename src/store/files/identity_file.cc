@@ -112,7 +112,7 @@ Result<std::unique_ptr<IdentityFile>> IdentityFile::Open(FileSystem& file_system
                        path.string());
     }
     const uint64_t store_id = std::filesystem::exists(layout.directory / kReplacementFileName, error)
-                                  ? MakeRenewedStoreId(kReplacementOrigin, GenerateRandomInteger())
+                                  ? MakeReplacementStoreId(GenerateRandomInteger())
                                   : GenerateRandomId();
     record = IdentityRecord{kBaseFormatVersion, cluster_id, node_id, store_id, 0, GenerateRandomId(), false};
     KASKADE_RETURN_IF_ERROR(file_system.SyncDirectory(layout.directory / ".."));
