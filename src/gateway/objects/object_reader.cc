@@ -4,6 +4,7 @@
 #include "gateway/legacy/open_upload_converter.h"
 #include "gateway/runtime/request_scope.h"
 #include "gateway/versions/version_store.h"
+#include "map/unresolved_version.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -77,7 +78,13 @@ Task<ObjectReader::ReadResult> ObjectReader::ReadRecord(const ObjectName& name,
   // The null version is at the object's key until that has been a pointer.
   if (name.version_id.value_or(kNullVersionId) == kNullVersionId) info = co_await ReadKey(object_key_, expected_range);
   if (info) object_key_version_ = info->version;
-  if (info ? IsPointer(*info) : name.version_id.has_value()) {
+  bool reads_version_key = info ? IsPointer(*info) : name.version_id.has_value();
+  if (info && name.version_id && IsUnresolvedVersion(info->version)) {
+    const std::optional<ObjectInfo> null_version =
+        co_await storage_.Head(VersionKeys(bucket_, name.key).GetVersionKey(kNullVersionId));
+    reads_version_key = null_version.has_value();
+  }
+  if (reads_version_key) {
     version_id_ = name.version_id ? name.version_id : FindVersionId(info.value());
     info = co_await ReadKey(VersionKeys(bucket_, name.key).GetVersionKey(version_id_.value()), expected_range);
     if (!info && !name.version_id) co_return ReadResult::kChanged;

@@ -8,6 +8,7 @@
 #include "gateway/runtime/request_scope.h"
 #include "gateway/text.h"
 #include "gateway/versions/version_store.h"
+#include "map/unresolved_version.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -394,6 +395,8 @@ Task<> ExpireObject(Storage& storage, BucketCatalog& buckets, RulePermission& pe
     }
     std::optional<Version> version = object.version;
     if (bucket.IsVersioned() && !IsPointer(object)) {
+      // It may stand for a pointer, and its move would then replace the null version.
+      if (IsUnresolvedVersion(object.version)) co_return;
       const VersionKeys keys(bucket, name.second);
       version = co_await MoveToNullVersion(storage, keys, object);
       if (!version) co_return;

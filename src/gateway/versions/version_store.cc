@@ -173,8 +173,13 @@ Task<bool> DeleteVersion(Storage& storage, const VersionKeys& keys, Version vers
     co_await storage.WaitBeforeAttempt(attempt);
     const KeyState state = co_await ReadKeyState(storage, keys, version_id);
     const bool has_unmoved_object = state.object && !IsPointer(*state.object);
-    const std::optional<ObjectInfo>& target =
-        has_unmoved_object && version_id == kNullVersionId ? state.object : state.target;
+    bool is_object_target = has_unmoved_object && version_id == kNullVersionId;
+    if (is_object_target && IsUnresolvedVersion(state.object->version)) {
+      // Beside other versions it stands for a pointer, and stays until a write or an operator resolves the key.
+      const std::vector<ObjectInfo> versions = co_await ListKeyVersions(storage, keys, 1);
+      is_object_target = versions.empty();
+    }
+    const std::optional<ObjectInfo>& target = is_object_target ? state.object : state.target;
     check(target);
     if (!target) {
       // A restarted group may have lost the version. This delete then leaves a tombstone, which a restore respects.
@@ -185,7 +190,7 @@ Task<bool> DeleteVersion(Storage& storage, const VersionKeys& keys, Version vers
     Batch batch;
     if (has_unmoved_object) {
       batch.conditions.push_back(RequireKeyVersion(state.object->key, state.object->version));
-      if (version_id == kNullVersionId) batch.side_records.push_back({keys.GetVersionKey(version_id), true});
+      if (is_object_target) batch.side_records.push_back({keys.GetVersionKey(version_id), true});
     } else {
       const std::vector<ObjectInfo> newest = co_await ListKeyVersions(storage, keys, 2);
       if (newest.empty() || newest.front().key > target->key) continue;
