@@ -29,3 +29,7 @@ Two more classes add 1/16 to the budget. The gateway's CPU time for a get of 4 K
 Each thread caches the policies and CORS rules of up to 2,048 buckets outside the budget.
 
 **Tests.** `tests/s3/test_request_memory.py`.
+
+**A regression.** An independent model tester of this fix found that two PutBucketLifecycle requests with late bodies made ListBuckets give 503 after 50 s, at a budget of 192 MiB. Each held 6 MiB of the class that ListBuckets shares.
+A put of lifecycle or CORS rules reads no stored text, so it now reserves by the size of its own body, among the small or the larger requests. One of over about 8 KiB can therefore wait behind uploads.
+Moving ListBuckets to the class of ListParts was rejected, since it can wait for an unavailable group. `tests/s3/test_late_document_bodies.py` has the test.

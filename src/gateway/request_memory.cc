@@ -50,10 +50,15 @@ RequestMemory EstimateRequestMemory(const Operation& operation, std::optional<ui
   }
   if (is_any_of(HandleListParts)) return {MemoryClass::kPartListing, kPartListingMemorySize};
   if (is_any_of(HandleListBuckets)) return {MemoryClass::kBucketMetadata, kBucketIndexMemorySize};
-  if (is_any_of(HandleGetBucketLifecycle, HandlePutBucketLifecycle, HandleDeleteBucketLifecycle)) {
+  // These read no stored text. They hold their memory while a client sends the body, so ListBuckets must not share it.
+  if (is_any_of(HandlePutBucketLifecycle, HandlePutBucketCors)) {
+    const size_t copies_size = std::min(kCopiesPerDocument * text_size, kLifecycleMemorySize);
+    return ClassifyBySize(document_size + copies_size + kConcurrentStepsMemorySize);
+  }
+  if (is_any_of(HandleGetBucketLifecycle, HandleDeleteBucketLifecycle)) {
     return {MemoryClass::kBucketMetadata, document_size + kLifecycleMemorySize};
   }
-  if (is_any_of(HandleGetBucketCors, HandlePutBucketCors, HandleDeleteBucketCors)) {
+  if (is_any_of(HandleGetBucketCors, HandleDeleteBucketCors)) {
     return {MemoryClass::kBucketMetadata, document_size + kCorsMemorySize};
   }
   if (is_any_of(HandleGetBucketPolicy, HandlePutBucketPolicy, HandleDeleteBucketPolicy)) {
