@@ -9,6 +9,7 @@ import urllib.request
 
 import pytest
 
+from cluster.deployment import INITIAL_NODES
 from cluster.harness import wait_until
 
 
@@ -72,15 +73,18 @@ def test_status_names_a_node_that_is_frozen_most_of_the_time(start_cluster):
 
 
 def test_node_exports_latencies(deployment):
-    deployment.stop_processes("node-0")
-    deployment.start_node(0, f"--metrics-address={deployment.host}:9200")
+    """Every node exports metrics, since a given one may be on probation, and lead no group."""
+    deployment.stop_processes(*(f"node-{node}" for node in INITIAL_NODES))
+    for node in INITIAL_NODES:
+        deployment.start_node(node, f"--metrics-address={deployment.host}:{9200 + node}")
     deployment.wait_until_clean()
 
-    def read_samples():
-        with urllib.request.urlopen(f"http://{deployment.host}:9200/metrics") as response:
-            return dict(re.findall(r"^(\w\S*) (\S+)$", response.read().decode(), re.MULTILINE))
+    def has_all_observations(node):
+        with urllib.request.urlopen(f"http://{deployment.host}:{9200 + node}/metrics") as response:
+            samples = dict(re.findall(r"^(\w\S*) (\S+)$", response.read().decode(), re.MULTILINE))
+        return all(float(samples[name]) > 0 for name in names)
 
     names = [f'kaskade_node_request_seconds_sum{{operation="{name}"}}' for name in ("write", "list", "upload_chunk")]
     names += ['kaskade_node_request_seconds_count{operation="read"}', "kaskade_store_sync_seconds_sum"]
     with deployment.run_verified_load(mix={"get": 5, "overwrite": 5, "list": 1}):
-        wait_until(lambda: all(float(read_samples()[name]) > 0 for name in names), "observations of each kind")
+        wait_until(lambda: any(map(has_all_observations, INITIAL_NODES)), "one node has observations of each kind")

@@ -10,10 +10,22 @@ from cluster.releases import requires_release, upgrade_monitors
 from cluster.status_codes import CORRUPTED, NOT_FOUND
 from promises.faults import apply_faults
 from promises.stores import CAPACITY_BYTES, collect_segments, list_segments
+from promises.test_salvaged_duplicate_indexes import move_primary
 from promises.test_salvaged_journal_gap import BATCH_MAGIC, HOLDER, OTHERS, declare_others_lost, zero_range
 from promises.test_salvaged_old_survivors import COMMITTED_SURVIVOR, lose_index_and_other_copies
 from promises.test_truncated_entries_limits import read_survivors
 from s3.endpoint import Endpoint, get_outcome
+
+
+def start_without_takeovers(start_cluster, **options):
+    """HOLDER is the primary. After a takeover, it could get an entry and its commit in one journal batch."""
+    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES, **options)
+    cluster.stop()
+    cluster.config_path.write_text("takeover = false\n" + cluster.config_path.read_text())
+    cluster.start(**options)
+    cluster.wait_until_clean()
+    move_primary(cluster, HOLDER)
+    return cluster
 
 
 def lose_all_after(cluster, marker):
@@ -41,7 +53,7 @@ def write_later_keys(cluster):
 
 @pytest.mark.parametrize("resolution", ["newest", "proven", "rm"])
 def test_key_with_an_unproven_version_is_unreadable_until_it_is_resolved(start_cluster, resolution):
-    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_without_takeovers(start_cluster)
     for key, value in [("other", b"value"), ("key", b"proven"), ("key", b"newest")]:
         cluster.put_object(key, value)
     write_later_keys(cluster)
@@ -64,7 +76,7 @@ def test_key_with_an_unproven_version_is_unreadable_until_it_is_resolved(start_c
 
 @pytest.mark.parametrize("is_versioned", [False, True])
 def test_s3_object_with_an_unproven_version_is_unreadable_until_it_is_restored(start_cluster, is_versioned):
-    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, s3=True, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_without_takeovers(start_cluster, s3=True)
     s3 = Endpoint.from_cluster(cluster).create_client()
     s3.create_bucket(Bucket="clips")
     s3.put_object(Bucket="clips", Key="key", Body=b"proven")

@@ -222,6 +222,8 @@ def test_upload_that_is_open_again_keeps_the_parts_of_its_object(start_s3, endin
         rules = [make_rule("uploads", {"Prefix": ""}, AbortIncompleteMultipartUpload={"DaysAfterInitiation": 1})]
         s3.put_bucket_lifecycle_configuration(Bucket="clips", LifecycleConfiguration={"Rules": rules})
         wait_until(lambda: "Uploads" not in s3.list_multipart_uploads(Bucket="clips"), "the upload expires")
+        # With --lifecycle-day-s=1, the rule would also abort the restore's own upload after 1 s.
+        s3.delete_bucket_lifecycle(Bucket="clips")
     return_disk(cluster, 2)
     restore_and_discard(cluster)
     assert (read_object(s3, "clips", "film"), s3.head_object(Bucket="clips", Key="film")["ETag"]) == (FILM, etag)
