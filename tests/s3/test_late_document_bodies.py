@@ -1,6 +1,7 @@
 """A client that delays the body of a bucket's document does not delay ListBuckets."""
 
 import contextlib
+import select
 import socket
 
 import pytest
@@ -19,4 +20,5 @@ def test_list_buckets_passes_puts_without_their_bodies(s3_cluster, bucket, docum
             headers, _ = gateway.sign_request("PUT", target, {"Content-Length": "200", "Expect": "100-continue"})
             connection.sendall(format_header("PUT", target, headers))
             assert connection.recv(1024).startswith(b"HTTP/1.1 100"), "the put has not got its memory"
-        assert gateway.send_signed("GET", "/", {}, b"")[0] == 200
+            assert gateway.send_signed("GET", "/", {}, b"")[0] == 200
+            assert not select.select([connection], [], [], 0)[0], "ListBuckets has waited for the timeout of the put"
