@@ -178,9 +178,11 @@ Three of the four passes showed intermittent failures that no earlier run had, s
 | `test_restart_starts_etcd_members_whose_data_was_deleted` | [etcd's leader outlasts its quorum](bugs/wiped-etcd-member-meets-old-leader.md) | Test bed |
 | `test_retry_of_a_write_with_one_copy_is_not_acknowledged` | It chose the primary before its first puts, during which a ballot could replace it. And its kill must come within 200 ms of the writes, or a stall mark proves them uncommitted, and their retries rightly succeed. | It chooses the primary afterwards, and polls every 5 ms instead of 50. The 200 ms remain a race: 1 of 96 runs lost it before, and 0 of 48 after. |
 | `test_the_marks_settle_and_one_site_serves[nodes_and_monitors]` | It took 4 s without a mark for the settled state, but the first verdict needed 6 s | It first requires a down mark, which is stricter |
-| `test_crashes_during_index_merges` | Each of its six crashes needs a merge of over 4 MiB. It once missed so many that the store was full first. | **Open.** Slower syncs, which should lengthen a merge, did not shorten the waits. |
-| `test_s3_object_with_an_unproven_version_is_unreadable_until_it_is_restored[False]`, 1 of 5 runs | A ballot during its last put let the commit share that put's batch, so the version was proven | **Open** |
-| `test_upload_that_is_open_again_keeps_the_parts_of_its_object[expiry]`, 1 of 9 runs | `restore --all` exits with 2: `The multipart upload does not exist`. Not analysed. | **Open** |
+| `test_crashes_during_index_merges` | Each of its six crashes needs a merge of over 4 MiB. It once missed so many that the store was full first. | It deletes a third of its keys whenever puts are refused, and so passes even if it starts on full stores. Slower syncs, which should lengthen a merge, did not shorten the waits. |
+| `test_s3_object_with_an_unproven_version_is_unreadable_until_it_is_restored[False]`, 1 of 5 runs | A ballot during its last put let the commit share that put's batch, so the version was proven | Its cluster has `takeover = false`, as has that of the native case |
+| `test_upload_that_is_open_again_keeps_the_parts_of_its_object[expiry]`, 1 of 9 runs | `restore --all` exits with 2: `The multipart upload does not exist`. The test's rule, with a day of 1 s, aborted the restore's own upload. A network delay of 60 ms reproduced it. | It deletes the rule before the restore |
+| `test_node_exports_latencies`, once | Probably node 0 led no group after its restart. That is not confirmed. | All nodes export metrics, and one must have observations of each kind |
+| `test_the_older_copies_wait_for_the_holder[replaced-one_restart]`, once | [`declare-lost` trusted a new leader's first report](bugs/declare-lost-beside-new-leader.md) | Product |
 
 The first three failures of the table had left no logs. Their causes come from reading, and from new tests that give the same error without the fix, or for the fence from a unit test.
 

@@ -64,20 +64,35 @@ def pause_during_merge(cluster, node):
     pytest.fail(f"node {node} started no index merge within {harness.TIMEOUT_S} s")
 
 
+def delete_keys_when_full(recorder):
+    """Returns a context that deletes a third of the keys whenever puts are refused: a full store starts no merge."""
+    deleted_keys = set()
+
+    def delete_keys(client, generator):
+        if any("code 6" in operation.detail for operation in recorder.operations[-20:]):
+            keys = [key for key in recorder.unique_keys if key not in deleted_keys][::3]
+            deleted_keys.update(keys)
+            with concurrent.futures.ThreadPoolExecutor(16) as pool:
+                list(pool.map(lambda key: recorder.delete(client, key), keys))
+
+    return recorder.run_load([recorder.client], delete_keys)
+
+
 @pytest.mark.cores(2)
 def test_crashes_during_index_merges(record_load, generator):
     """The small capacity gives a checkpoint for each 160 KiB of changes, and index files of 40 KiB."""
     with record_load(nodes=3, capacity_bytes=128 << 20, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
         recorder.key_padding_bytes, recorder.size_weights = 2000, {0: 1, 100: 20, 4096: 5}
         recorder.create_objects(300, 100)
-        for node in generator.sample(range(3), 3) * 2:
-            for key in generator.sample(recorder.unique_keys, 30):
-                recorder.delete(recorder.client, key)
-            pause_during_merge(cluster, node)
-            apply_faults(cluster, generator.choice(("kill", "power-loss")), node)
-            apply_faults(cluster, "restart", node)
-        recorder.key_padding_bytes = 0
-        read_all_keys_without_each_node(cluster, recorder)
+        with delete_keys_when_full(recorder):
+            for node in generator.sample(range(3), 3) * 2:
+                for key in generator.sample(recorder.unique_keys, 30):
+                    recorder.delete(recorder.client, key)
+                pause_during_merge(cluster, node)
+                apply_faults(cluster, generator.choice(("kill", "power-loss")), node)
+                apply_faults(cluster, "restart", node)
+            recorder.key_padding_bytes = 0
+            read_all_keys_without_each_node(cluster, recorder)
         assert_no_new_members(cluster)
 
 
