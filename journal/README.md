@@ -26,6 +26,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Who reads what before a past member is released](release-verification.md)
 - [A damaged payload in a log tail](damaged-tail.md)
 - [The baseline](baseline.md)
+- [What the fixes of lost data cost](cost-of-loss-fixes.md)
 - [The stall: what is in it, and what was taken out](stall.md)
 - [Stalls before takeovers](stalls-before-takeovers.md)
 
