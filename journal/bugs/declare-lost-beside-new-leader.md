@@ -14,3 +14,5 @@ and then read a map that could not yet have the node down. The logs of that run 
 **Cost.** One more query before the refusal of a running node, and one more read of the map. Not measured.
 
 **Test.** `tests/cluster/test_declare_lost_beside_new_leader.py`.
+
+**Reverted, so the bug is open.** With this fix, a `declare-lost` that was refused for a running node committed an epoch, and `test_bad_arguments_change_nothing` failed. Commit 918b941e has the fix and its test.

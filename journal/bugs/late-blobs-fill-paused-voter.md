@@ -18,3 +18,5 @@ runs passed. Other unused blobs keep the long interval, since a member that cann
 **Cost.** While a group has unused blobs, each sweep visits its results. The two entries of each release come earlier.
 
 **Test.** `tests/promises/test_late_blobs_of_replaced_objects.py`.
+
+**Open.** In one run of the gate the resumed follower stayed full, 874 entries behind, and without 6 payloads. The cause is unknown. 40 runs of the same build, and 32 of 0.3.0, passed afterwards.

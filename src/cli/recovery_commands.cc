@@ -203,14 +203,11 @@ Result<json> CommitLoss(const AdminSession& session, ClusterMap map, const std::
 // since the loss can be assessed only on a map that has those nodes down.
 Status OverrideQuorumOfLostNodes(const AdminSession& session, const LossOptions& options) {
   const Result<ClusterHealth> health = session.client.GetHealth(session.timeout);
-  KASKADE_RETURN_IF_ERROR(health.status());
+  if (!health.ok() || health->is_map_store_ok) return health.status();
   const Result<ClusterMap> map = session.GetMap(/*allows_outdated_map=*/true);
   KASKADE_RETURN_IF_ERROR(map.status());
   const Result<std::vector<NodeId>> nodes = SelectNodes(*map, options.selectors);
   KASKADE_RETURN_IF_ERROR(nodes.status());
-  // A new leader reports a healthy store until the witness timeout, but answers PlanQuorumOverride only once it knows.
-  if (health->is_map_store_ok && std::ranges::none_of(*nodes, [&](NodeId node) { return map->GetNode(node).up; }))
-    return {};
   const auto is_lost = [&](NodeId node) { return Contains(*nodes, node); };
   const TimePoint deadline = ReadSystemClock().now + session.timeout;
   Result<std::optional<QuorumOverride>> plan = PlanQuorumOverride(session);
