@@ -5,6 +5,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <span>
+#include <utility>
 
 #include "bench/fault_state.h"
 #include "bench/histogram.h"
@@ -77,7 +79,8 @@ class FaultAnalysis {
     const AffectedGroup* affected = nullptr;  // Null unless this fault affects it.
     bool affected_by_any = false;             // By this or a simultaneous fault.
     bool excused = false;
-    bool was_excused = false;  // Before this fault.
+    bool was_excused = false;    // Before this fault.
+    uint64_t outage_end_ns = 0;  // The latest time, up to this fault, at which it was excused.
     bool peered = false;
     bool had_waiting_write = false;      // At the time of the fault.
     uint64_t first_write_ns = kNeverNs;  // The end of the first successful write after the fault.
@@ -90,6 +93,8 @@ class FaultAnalysis {
   };
 
   bool IsInWindow(uint64_t time_ns) const { return time_ns >= fault_.injected_ns && time_ns < end_ns_; }
+  // Applies the faults up to this one, and records which groups they have excused, and until when.
+  void ReplayOutages();
   // Returns the index of `group` or of its ancestor.
   size_t FindGroupIndex(GroupId group) const;
   void AddSample(const Sample& sample);
@@ -112,7 +117,7 @@ class FaultAnalysis {
   const FaultRecord& fault_;
   uint64_t end_ns_ = kNeverNs;
   std::optional<uint64_t> clean_ns_;
-  // Those that this or a simultaneous fault affects, as they were before it, and last one for all others.
+  // Those that this, a simultaneous or an earlier fault affects, and last one for all others.
   std::vector<Group> groups_;
   boost::unordered_flat_map<GroupId, size_t> group_indexes_;
   Histogram unaffected_writes_;
@@ -123,26 +128,24 @@ class FaultAnalysis {
 
 FaultAnalysis::FaultAnalysis(const Workload& workload, const RunRecord& record, size_t index)
     : workload_(workload), record_(record), cluster_(record.cluster), fault_(cluster_.faults[index]) {
-  FaultState before;
-  FaultState after;
   for (const FaultRecord& other : cluster_.faults) {
-    if (other.planned_ns < fault_.planned_ns) before.Apply(other);
-    if (other.planned_ns <= fault_.planned_ns) after.Apply(other);
-    if (other.planned_ns > fault_.planned_ns) end_ns_ = std::min(end_ns_, other.injected_ns);
-    if (other.planned_ns != fault_.planned_ns) continue;
-    for (const AffectedGroup& affected : other.groups)
-      group_indexes_.try_emplace(affected.group, group_indexes_.size());
+    if (other.planned_ns > fault_.planned_ns) {
+      end_ns_ = std::min(end_ns_, other.injected_ns);
+      continue;
+    }
+    for (const AffectedGroup& affected : other.groups) {
+      if (group_indexes_.try_emplace(affected.group, groups_.size()).second) groups_.emplace_back();
+      groups_[FindGroupIndex(affected.group)].affected_by_any |= other.planned_ns == fault_.planned_ns;
+    }
   }
-  groups_.assign(group_indexes_.size(), {.affected_by_any = true});
   groups_.emplace_back();
   end_ns_ = std::max(end_ns_, fault_.injected_ns);
   for (const AffectedGroup& affected : fault_.groups) {
     Group& group = groups_[FindGroupIndex(affected.group)];
     group.affected = &affected;
     group.generator_waits.resize(record.generator_count);
-    group.excused = after.IsExcused(affected.group, affected.members);
-    group.was_excused = before.IsExcused(affected.group, affected.members);
   }
+  ReplayOutages();
   for (const TermEvent& event : cluster_.term_events) {
     Group& group = groups_[FindGroupIndex(event.group)];
     if (group.affected == nullptr || !IsInWindow(event.time_ns)) continue;
@@ -150,6 +153,25 @@ FaultAnalysis::FaultAnalysis(const Workload& workload, const RunRecord& record, 
     if (event.primary_changed && event.probed && !group.excused) group.new_primaries.emplace_back(&event, std::nullopt);
   }
   clean_ns_ = FindCleanTime();
+}
+
+void FaultAnalysis::ReplayOutages() {
+  FaultState state;
+  for (auto first = cluster_.faults.begin();
+       first != cluster_.faults.end() && first->planned_ns <= fault_.planned_ns;) {
+    const auto last = std::ranges::upper_bound(cluster_.faults, first->planned_ns, {}, &FaultRecord::planned_ns);
+    const std::span simultaneous_faults(std::exchange(first, last), last);
+    for (const FaultRecord& fault : simultaneous_faults) state.Apply(fault);
+    for (Group& group : groups_) group.was_excused = group.excused;
+    for (const FaultRecord& fault : simultaneous_faults) {
+      const uint64_t time_ns = fault.planned_ns == fault_.planned_ns ? fault_.injected_ns : fault.injected_ns;
+      for (const AffectedGroup& affected : fault.groups) {
+        Group& group = groups_[FindGroupIndex(affected.group)];
+        group.excused = state.IsExcused(affected.group, affected.members);
+        if (group.was_excused) group.outage_end_ns = time_ns;
+      }
+    }
+  }
 }
 
 size_t FaultAnalysis::FindGroupIndex(GroupId group) const {
@@ -171,21 +193,21 @@ void FaultAnalysis::AddSample(const Sample& sample) {
   if (scheduled_ns >= end_ns_) return;
   if (sample.IsLoad() && scheduled_ns >= fault_.injected_ns && operation.end_ns < end_ns_) {
     if (scheduled_ns < clean_ns_.value_or(kNeverNs)) until_clean_.Add(sample);
-    if (!group.affected_by_any && operation.IsWrite() && scheduled_ns < fault_.injected_ns + kUnaffectedIntervalNs) {
+    if (!group.affected_by_any && !group.excused && operation.IsWrite() &&
+        scheduled_ns < fault_.injected_ns + kUnaffectedIntervalNs) {
       unaffected_writes_.Add(GetWaitNs(sample));
     }
   }
-  if (sample.IsLoad() && !group.excused && scheduled_ns >= fault_.injected_ns + kSettleTimeNs) available_.Add(sample);
-  if (group.affected == nullptr) return;
   // What a request waits after the window belongs to the next fault, and while its group was excused to none.
-  const uint64_t start_ns = group.was_excused ? std::max(scheduled_ns, fault_.injected_ns) : scheduled_ns;
+  const uint64_t start_ns = std::max(scheduled_ns, group.outage_end_ns);
   const uint64_t wait_ns = sample.HasFailed() ? kNeverNs : std::min(operation.end_ns, end_ns_) - start_ns;
+  const bool is_settled = !group.excused && scheduled_ns >= fault_.injected_ns + kSettleTimeNs;
+  if (is_settled && sample.IsLoad()) (operation.IsWrite() ? available_.writes : available_.reads).Add(wait_ns);
+  if (group.affected == nullptr) return;
   if (operation.IsWrite() && wait_ns >= group.waits.write_ns.value_or(0)) group.slowest_write = &sample;
   group.waits.Add(operation.IsWrite(), wait_ns);
   group.generator_waits[sample.generator].Add(operation.IsWrite(), wait_ns);
-  if (!group.excused && scheduled_ns >= fault_.injected_ns + kSettleTimeNs) {
-    (operation.IsWrite() ? settled_.writes : settled_.reads).Add(wait_ns);
-  }
+  if (is_settled) (operation.IsWrite() ? settled_.writes : settled_.reads).Add(wait_ns);
   if (sample.purpose == Sample::Purpose::kProbe) group.probe_waits.Add(operation.IsWrite(), wait_ns);
 }
 
@@ -263,7 +285,7 @@ Json FaultAnalysis::FormatMapToWrite() const {
 Json FaultAnalysis::FormatResumeTimes() const {
   Histogram delays;
   for (const Group& group : groups_) {
-    if (!group.was_excused || group.excused || !group.had_waiting_write) continue;
+    if (group.affected == nullptr || !group.was_excused || group.excused || !group.had_waiting_write) continue;
     delays.Add(group.first_write_ns == kNeverNs ? kNeverNs : group.first_write_ns - fault_.injected_ns);
   }
   return delays.FormatSummary();
@@ -360,7 +382,8 @@ Json FaultAnalysis::BuildReport() {
       {"action", inferred ? (ends_fault ? "up" : "down") : GetActionName(fault_.fault.action)},
       {"target", FormatTarget(fault_.fault.target)},
       {"affected_groups", fault_.groups.size()},
-      {"excused_groups", std::ranges::count(groups_, true, &Group::excused)},
+      {"excused_groups",
+       std::ranges::count_if(groups_, [](const Group& group) { return group.affected != nullptr && group.excused; })},
       {"peered_groups", std::ranges::count(groups_, true, &Group::peered)},
       {"fault_to_map_ms", inferred ? Json() : FormatElapsed(FindMapTime(), 1)},
       {"map_to_write_ms", FormatMapToWrite()},

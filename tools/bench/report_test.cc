@@ -94,6 +94,31 @@ TEST_F(ReportTest, ExcusedGroupsAreCountedApart) {
   EXPECT_EQ(faults[2]["write_stall_ms"]["max"], 30);
 }
 
+TEST_F(ReportTest, ExcusedOutageCountsForNoLaterFault) {
+  AddFault(1000, kKill, 0);
+  AddFault(1000, kPause, 1);
+  AddFault(9000, kResume, 1);
+  AddFault(9010, kNone, 3);
+  AddFault(9020, kNone, 2);
+  AddRequest(Type::kPut, 0, 1000, 9030);
+  EXPECT_EQ(Build()["faults"][4]["write_stall_ms"]["max"], 30);
+}
+
+TEST_F(ReportTest, GroupThatAnotherFaultExcusesIsNeitherAvailableNorUnaffected) {
+  AddFault(500, kNone, 3);
+  AddFault(3000, kKill, 1);
+  AddFault(3000, kKill, 2);
+  AddFault(4000, kNone, 3);
+  AddRequest(Type::kPut, 0, 2990, 9000);
+  AddRequest(Type::kPut, 0, 5000, 9000);
+  AddRequest(Type::kPut, 2, 5000, 5007);
+  const Json faults = Build()["faults"];
+  EXPECT_EQ(faults[0]["available_write_p99_ms"], 10);
+  EXPECT_EQ(faults[3]["available_write_p99_ms"], 7);
+  EXPECT_EQ(faults[3]["unaffected_write_p99_ms"], 7);
+  EXPECT_EQ(faults[3]["excused_groups"], 0);
+}
+
 TEST_F(ReportTest, ResumeTimeEndsWithTheFirstWriteOfTheBacklog) {
   AddFault(1000, kKill, 0);
   AddFault(1000, kPause, 1);
