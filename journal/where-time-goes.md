@@ -123,3 +123,10 @@ Both runs under load are void, with a generator lag p99 of 24 and 57 ms. Neither
 | All of it, at 810,000 a second | Reads 41 ms, 28 s | 27 ms, 30 s, with 454,063 failures at 1,080,000 | | | Five generators had a read p99 over 12 s, and twelve under 300 ms. The load started 9 s late, so its faults missed their probes |
 
 The monitors are no longer the bottleneck, although standby monitors still claimed the lead three times for under a second. **What stands in the way** now is a client on a paused host: it needs many times the pause to recover, as the gateways of the whole job did.
+
+## With a record of the hosts' pauses
+
+**Questions for many machines.** One machine has no pauses of single cores or whole hosts, and cannot offer the peak.
+
+1. Why do gateways turn a lag of 12 ms into a read p99 of 528 ms? The 24 machines of [the whole job](#the-whole-job) answer that, if each records its own pauses.
+2. At 1,200 nodes and 1.08 million requests a second, do the promises on stalls hold, and what is the next bottleneck? That needs 60 machines for the nodes and 30 for the generators, so that none is saturated.
