@@ -17,13 +17,11 @@ The leading monitor records both in the node's ledger. The boot of a store that 
 | Count every former copy as unchecked | A node that is stopped right after its drain would be refused for a comparison that cannot find anything |
 | Repeat the comparison after each change of the row, as before | It would bring back the versions that an operator has restored while the release is withheld |
 
-**What remains.** Below cluster version 4 only the last status is repaired, since the ledger cannot change. A node that starts on an empty directory reports an empty quarantine. A node that fails within about a second of its
+**What remains.** Below cluster version 4 only the last status is repaired, since the ledger cannot change. A node that fails within about a second of its
 first quarantined version, together with the monitors, has no record unless its store was declared lost.
 
 **Cost.** About 22 bytes in each status, and one epoch for each pass of the policy in which a count has changed. No request's path changed.
 
 **Tests.** `test_former_member_quarantines_its_writes_while_a_target_is_down` and `test_quarantine_of_a_stopped_node_outlives_the_monitors` in `tests/cluster/test_quarantine_evidence.py`.
 
-**Open.** An independent model tester of this fix showed that one start without the disk lets `safe-to-destroy` approve a drained node with last copies: `RecordQuarantines` replaces the count with that of the new store.
-The ledger has one count for each node, and forgets a former store that no row names. A fix must record which store the count belongs to, which changes the ledger's format, and has not been tried.
-`tests/cluster/test_quarantine_on_unmounted_disk.py` is expected to fail.
+**Follow-up.** [A start without the disk cleared the count](unmounted-disk-clears-quarantine.md).

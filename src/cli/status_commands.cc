@@ -144,13 +144,18 @@ std::string FormatRecovery(const json& status, const ClusterHealth& health) {
 
 std::string FormatQuarantine(const json& status) {
   std::vector<NodeId> nodes;
+  std::vector<NodeId> unmounted_nodes;
   for (const json& node : status.at("nodes")) {
     if (node.value("quarantined_count", uint64_t{0}) != 0) nodes.push_back(node.at("id"));
+    if (node.value("unmounted_quarantined_count", uint64_t{0}) != 0) unmounted_nodes.push_back(node.at("id"));
   }
   if (nodes.empty()) return "";
-  return fmt::format(
-      "\nquarantine {} COPIES OF WRITES THAT MAY BE LOST, on the nodes {}; see `kaskade quarantine list`",
-      status.at("quarantined_count").get<uint64_t>(), FormatNodeList(nodes));
+  std::string text =
+      fmt::format("\nquarantine {} COPIES OF WRITES THAT MAY BE LOST, on the nodes {}; see `kaskade quarantine list`",
+                  status.at("quarantined_count").get<uint64_t>(), FormatNodeList(nodes));
+  if (!unmounted_nodes.empty())
+    text += "\n  start the nodes " + FormatNodeList(unmounted_nodes) + " on their previous disks, which hold them";
+  return text;
 }
 
 std::string FormatRisks(const json& status) {

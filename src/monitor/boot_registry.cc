@@ -7,6 +7,7 @@
 #include "base/instrumentation.h"
 #include "base/log.h"
 #include "base/status.h"
+#include "base/store_id.h"
 #include "map/ballot.h"
 #include "monitor/former_stores.h"
 
@@ -16,6 +17,10 @@ Epoch FindNewestEpoch(const BootRequest& request) {
   Epoch epoch = 0;
   for (const StoredLog& log : request.logs) epoch = std::max(epoch, RoundDownToEpoch(GetTerm(log.last)));
   return epoch;
+}
+
+bool IsFirstBootOfReplacement(const BootRequest& request, const NodeLedger& ledger) {
+  return IsReplacementStoreId(request.store_id) && request.store_id != ledger.store_id && FindNewestEpoch(request) == 0;
 }
 
 Status ValidateBootRequest(const BootRequest& request) {

@@ -16,6 +16,10 @@ Status ValidateBootRequest(const BootRequest& request);
 // Returns the newest epoch that the store of `request` has seen.
 Epoch FindNewestEpoch(const BootRequest& request);
 
+// Whether `request` states that the node's previous disks are destroyed. Only the stores before a replacement are, so
+// its later return states nothing. `ledger` is from before the boot.
+bool IsFirstBootOfReplacement(const BootRequest& request, const NodeLedger& ledger);
+
 // Judges BootRequests by rules B and O, and keeps those that wait for an epoch.
 class BootRegistry {
  public:

@@ -68,8 +68,7 @@ void ReinstateReturnedStores(EpochBuilder& builder) {
   }
 }
 
-void FlagReplacedStores(NodeLedger& ledger, uint64_t new_store_id) {
-  if (!IsReplacementStoreId(new_store_id)) return;
+void FlagReplacedStores(NodeLedger& ledger) {
   for (FormerStore& store : ledger.former_stores) store.boot_count |= kReplacedStoreFlag;
 }
 

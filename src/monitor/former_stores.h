@@ -25,9 +25,8 @@ void ReinstateReturnedStores(EpochBuilder& builder);
 // of the payloads that all others lack.
 void ForgetDeclaredStores(EpochBuilder& builder);
 
-// Call when a node boots on a store that has never been a member. Only the stores before a replacement are destroyed,
-// so its later return states nothing.
-void FlagReplacedStores(NodeLedger& ledger, uint64_t new_store_id);
+// Call for a boot for which IsFirstBootOfReplacement holds.
+void FlagReplacedStores(NodeLedger& ledger);
 
 // Whether the disk of `store` is known to have failed: a replacement has followed it, or its node runs on the same data
 // under a renewed store ID, after a salvage or a detected rollback.

@@ -1,21 +1,44 @@
 #include "monitor/quarantine_ledger.h"
 
+#include <algorithm>
+
 #include "base/status.h"
+#include "base/store_id.h"
+#include "monitor/boot_registry.h"
 
 namespace kaskade {
 namespace {
 
-QuarantineStatus GetRecordedStatus(const NodeLedger& ledger) {
-  return ledger.disk && ledger.disk->quarantine ? *ledger.disk->quarantine : QuarantineStatus();
+std::vector<StoreQuarantine> ListRecordedQuarantines(const NodeLedger& ledger) {
+  return ledger.disk && ledger.disk->quarantines ? *ledger.disk->quarantines : std::vector<StoreQuarantine>();
 }
 
-}  // namespace
+// Of the current store.
+QuarantineStatus GetRecordedStatus(const NodeLedger& ledger) {
+  const std::vector<StoreQuarantine> stores = ListRecordedQuarantines(ledger);
+  const auto store = std::ranges::find(stores, GetStoreOrigin(ledger.store_id), &StoreQuarantine::store_origin);
+  return store == stores.end() ? QuarantineStatus() : store->status;
+}
 
-QuarantineStatus GetQuarantineStatus(const MonitorState& state, const ReportTable& reports, NodeId node) {
+// Sets the status of the current store, and forgets the former stores that hold nothing. Requires: `ledger.disk`.
+void SetRecordedStatus(NodeLedger& ledger, const QuarantineStatus& status) {
+  const uint32_t origin = GetStoreOrigin(ledger.store_id);
+  std::vector<StoreQuarantine> stores = ListRecordedQuarantines(ledger);
+  std::erase_if(stores, [&](const StoreQuarantine& store) {
+    return store.store_origin == origin || store.status.HasSameCounts({});
+  });
+  stores.push_back({origin, status});
+  ledger.disk->quarantines = stores;
+}
+
+// Returns the newer of the status that `reports` has of the current store of `node`, and the one that `state` records.
+QuarantineStatus GetCurrentStatus(const MonitorState& state, const ReportTable& reports, NodeId node) {
   const NodeRecord& record = state.map.GetNode(node);
   if (record.weight == 0) return {};  // Its store was declared lost, or removed.
-  const QuarantineStatus recorded = GetRecordedStatus(state.GetLedger(node));
+  const NodeLedger& ledger = state.GetLedger(node);
+  const QuarantineStatus recorded = GetRecordedStatus(ledger);
   const NodeObservation& observation = reports.GetObservation(node);
+  if (GetStoreOrigin(observation.status.store_id) != GetStoreOrigin(ledger.store_id)) return recorded;
   if (!observation.status.quarantine)
     return recorded.incarnation != 0 ? recorded
                                      : QuarantineStatus{observation.quarantined_count, 0, record.incarnation};
@@ -27,22 +50,54 @@ QuarantineStatus GetQuarantineStatus(const MonitorState& state, const ReportTabl
   return is_newer ? reported : recorded;
 }
 
+}  // namespace
+
+QuarantineStatus SumFormerQuarantines(const NodeLedger& ledger) {
+  QuarantineStatus sum;
+  for (const auto& [origin, status] : ListRecordedQuarantines(ledger)) {
+    if (origin == GetStoreOrigin(ledger.store_id)) continue;
+    sum.version_count += status.version_count;
+    sum.unchecked_copy_count += status.unchecked_copy_count;
+  }
+  return sum;
+}
+
+uint64_t CountQuarantinedVersions(const MonitorState& state, const ReportTable& reports, NodeId node) {
+  return GetCurrentStatus(state, reports, node).version_count +
+         SumFormerQuarantines(state.GetLedger(node)).version_count;
+}
+
 void RecordQuarantines(EpochBuilder& builder, const ReportTable& reports) {
   const MonitorState& base = builder.GetBase();
   if (!base.map.HasVersion(ClusterVersion::kServersAfter030)) return;
   for (NodeId node = 0; node < base.map.nodes.size(); ++node) {
     NodeLedger& ledger = builder.EditLedger(node);
-    if (!ledger.disk || builder.GetNode(node).weight == 0) continue;
-    QuarantineStatus status = GetQuarantineStatus(base, reports, node);
+    const QuarantineStatus status = GetCurrentStatus(base, reports, node);
+    if (ledger.disk && !status.HasSameCounts(GetRecordedStatus(ledger))) SetRecordedStatus(ledger, status);
+  }
+}
+
+void RecordBootedStores(EpochBuilder& builder, const std::vector<BootRequest>& requests) {
+  const MonitorState& base = builder.GetBase();
+  if (!base.map.HasVersion(ClusterVersion::kServersAfter030)) return;
+  for (const BootRequest& request : requests) {
+    NodeLedger& ledger = builder.EditLedger(request.node);
+    if (IsFirstBootOfReplacement(request, base.GetLedger(request.node))) ledger.disk->quarantines.reset();
     // A store that was given up has booted, and may fail before its first status.
-    if (base.map.nodes[node].weight == 0 && base.map.nodes[node].generation != 0)
-      status = {.unchecked_copy_count = 1, .incarnation = builder.GetNode(node).incarnation};
-    if (!status.HasSameCounts(GetRecordedStatus(ledger))) ledger.disk->quarantine = status;
+    if (const NodeRecord& old = base.map.GetNode(request.node); old.weight == 0 && old.generation != 0)
+      SetRecordedStatus(ledger, {.unchecked_copy_count = 1, .incarnation = builder.GetNode(request.node).incarnation});
   }
 }
 
 Status CheckQuarantineIsEmpty(const MonitorState& state, const ReportTable& reports, NodeId node) {
-  const QuarantineStatus status = GetQuarantineStatus(state, reports, node);
+  if (const QuarantineStatus former = SumFormerQuarantines(state.GetLedger(node)); !former.HasSameCounts({})) {
+    return MakeError(StatusCode::kConditionFailed,
+                     "node {} has started without a disk that holds {} quarantined versions, and {} copies that it "
+                     "had yet to compare with their groups; start it on that disk, or if that is destroyed, stop the "
+                     "node and see `kaskade declare-lost`",
+                     node, former.version_count, former.unchecked_copy_count);
+  }
+  const QuarantineStatus status = GetCurrentStatus(state, reports, node);
   if (status.version_count != 0) {
     return MakeError(StatusCode::kConditionFailed,
                      "node {} holds {} quarantined versions; restore or discard them with `kaskade quarantine`{}", node,

@@ -1,19 +1,26 @@
 #pragma once
 
-// Rule Q: what the monitors know of the last copies on each node. A node that is silent holds what it last reported.
+// Rule Q: what the monitors know of the last copies on each node. A store holds what it last reported, also while
+// its node is silent or runs on another store.
 
 #include "monitor/epochs/epoch_builder.h"
 #include "monitor/report_table.h"
 
 namespace kaskade {
 
-// Returns the newer of the status that `reports` has of `node`, and the one that `state` records.
-QuarantineStatus GetQuarantineStatus(const MonitorState& state, const ReportTable& reports, NodeId node);
+// Returns the counts of the stores that the node of `ledger` has left, and that nobody has given up.
+QuarantineStatus SumFormerQuarantines(const NodeLedger& ledger);
 
-// Records the counts that have changed. Call it after RecordDisks.
+// Counts the versions on all stores of `node`.
+uint64_t CountQuarantinedVersions(const MonitorState& state, const ReportTable& reports, NodeId node);
+
+// Records the counts that have changed. Call it before any boot is applied to `builder`.
 void RecordQuarantines(EpochBuilder& builder, const ReportTable& reports);
 
-// Fails if the store of `node` may hold a version that no group has.
+// Call it after `requests` are applied to `builder`, and after RecordDisks.
+void RecordBootedStores(EpochBuilder& builder, const std::vector<BootRequest>& requests);
+
+// Fails if a store of `node` may hold a version that no group has.
 Status CheckQuarantineIsEmpty(const MonitorState& state, const ReportTable& reports, NodeId node);
 
 }  // namespace kaskade

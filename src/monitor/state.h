@@ -33,11 +33,19 @@ struct FormerStore {
   bool operator==(const FormerStore&) const = default;
 };
 
+// Rule Q: what one store has last reported.
+struct StoreQuarantine {
+  uint32_t store_origin = 0;  // GetStoreOrigin of its ID.
+  QuarantineStatus status;
+
+  bool operator==(const StoreQuarantine&) const = default;
+};
+
 struct DiskProfile {
   uint64_t capacity_bytes = 0;
   uint32_t boot_weight = 0;  // The node's `--weight`. Only a change of it overrides `kaskade reweight`.
-  // From cluster version 4, once the node has had a count above 0. It outlives the node's and the monitors' processes.
-  Extension<QuarantineStatus> quarantine;
+  // From cluster version 4: the current store once it has had a count above 0, and the former ones that still have.
+  Extension<std::vector<StoreQuarantine>> quarantines;
 
   bool operator==(const DiskProfile&) const = default;
 };

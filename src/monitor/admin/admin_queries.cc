@@ -110,7 +110,8 @@ json DescribeNodes(const ClusterView& view) {
                      {"target_bytes", static_cast<uint64_t>(std::min(target_bytes[node], double{kMaxCounter}))},
                      {"capacity_bytes", ledger.disk ? ledger.disk->capacity_bytes : 0},
                      {"primary_count", primary_counts[node]},
-                     {"quarantined_count", GetQuarantineStatus(view.log.GetState(), view.reports, node).version_count},
+                     {"quarantined_count", CountQuarantinedVersions(view.log.GetState(), view.reports, node)},
+                     {"unmounted_quarantined_count", SumFormerQuarantines(ledger).version_count},
                      {"used_bytes", observation.status.used_bytes},
                      {"available_bytes", observation.status.available_bytes}});
   }
@@ -298,7 +299,7 @@ json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epo
   result["full_group_count"] = full_group_count;
   uint64_t quarantined_count = 0;
   for (NodeId node = 0; node < map.nodes.size(); ++node)
-    quarantined_count += GetQuarantineStatus(view.log.GetState(), view.reports, node).version_count;
+    quarantined_count += CountQuarantinedVersions(view.log.GetState(), view.reports, node);
   result["quarantined_count"] = quarantined_count;
   result["clean"] = health.IsClean() && health.is_map_store_ok && full_group_count == 0;
   result["degraded_group_count"] = health.serving_group_count - health.clean_group_count;

@@ -157,17 +157,19 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
   node_policy_.ApplyFailures(*builder);
   const bool has_failure = state_.map.epoch != 0 && builder->HasChanges();
   if (is_boot_due) {
+    RecordQuarantines(*builder, reports_);
     next_boot_epoch_time_ = clock_.now + options_.boot_epoch_interval;
     node_policy_.ApplyReturns(*builder);
     node_policy_.ApplyBoots(*builder, admitted_boots_, is_cold_start_);
     RecordDisks(*builder, reports_);
+    RecordBootedStores(*builder, admitted_boots_);
     PlaceInitialGroups(*builder, options_);
   }
   const bool runs_background = is_background_due && (!has_failure || clock_.now >= background_deadline_);
   if (runs_background) background_deadline_ = kNever;
   const bool runs_policy = runs_background && clock_.now >= next_policy_time_;
   if (runs_policy && !is_boot_due) RecordDisks(*builder, reports_);
-  if (runs_policy || is_boot_due) RecordQuarantines(*builder, reports_);
+  if (runs_policy && !is_boot_due) RecordQuarantines(*builder, reports_);
   if (runs_policy) node_policy_.ApplyTimers(*builder);
   ReinstateReturnedStores(*builder);
   AppointPrimaries(*builder, reports_, options_);

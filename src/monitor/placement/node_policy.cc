@@ -78,7 +78,7 @@ void NodePolicy::ApplyBoots(EpochBuilder& builder, const std::vector<BootRequest
     NodeLedger& ledger = builder.EditLedger(request.node);
     if (NeedsNewGeneration(record, ledger, request.store_id)) {
       RecordFormerStore(builder, request.node, sequences_.GetSequence(request.node));
-      if (FindNewestEpoch(request) == 0) FlagReplacedStores(ledger, request.store_id);
+      if (IsFirstBootOfReplacement(request, ledger)) FlagReplacedStores(ledger);
       ++record.generation;
       ledger.load_percent = 100;
       record.slow = record.full = false;
