@@ -19,4 +19,7 @@ runs passed. Other unused blobs keep the long interval, since a member that cann
 
 **Test.** `tests/promises/test_late_blobs_of_replaced_objects.py`.
 
-**Open.** In one run of the gate the resumed follower stayed full, 874 entries behind, and without 6 payloads. The cause is unknown. 40 runs of the same build, and 32 of 0.3.0, passed afterwards.
+**A follower that skips records.** In one run of the gate the resumed follower stayed full, 874 entries behind, and without 6 payloads; 40 runs of the same build passed afterwards. Reading the code gave a state that matches all three.
+If the late blobs leave no credit for records, the catch-up installs the 6 overwrites, which free space, skips their successors, and takes no position. The results come only with the position, so the member never learned that those puts had ended,
+and waited 5 minutes for the expiry. It now compares its unused blobs with the results in each last page, which it requests once a second anyway, and asks for their release.
+`LateBlobTest` produces that state, and failed before. The gate's own failure has not recurred, so that it had this cause is an inference.

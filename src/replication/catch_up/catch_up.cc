@@ -115,6 +115,7 @@ bool CatchUp::HandleLastPage(const CatchUpReply& page) {
   }
   // No record of this pass uses them, and the skipped ones may need their space.
   if (IsRebuilding(replica_.log)) replica_.context.store.DropUnclaimedBlobs(replica_.group);
+  if (!urgent_) installer_.RequestBlobReleases(page.snapshot.results);
   next_request_time_ = replica_.now() + replica_.options().sweep_interval;
   reader_.ReleaseSlot();
   // Only a new pass finds the records whose tombstones the source has purged.

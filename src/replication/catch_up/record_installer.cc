@@ -1,6 +1,7 @@
 #include "replication/catch_up/record_installer.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/instrumentation.h"
 #include "map/retained_key.h"
@@ -119,7 +120,21 @@ void RecordInstaller::ApplyBlobRelease(const ObjectRecord& record) {
   if (blob == releasable_blobs_.end() || !store.HasCredit(SpaceUse::kDelete)) return;
   if (replica_.context.quarantine.NeedsPayload(replica_.group, blob->second)) return;
   store.ReleaseUnusedBlob(replica_.group, blob->second);
+  releasable_blobs_.erase(blob);
   store.RequestSync();
+}
+
+void RecordInstaller::RequestBlobReleases(const std::vector<RequestResult>& source_results) const {
+  if (releasable_blobs_.empty()) return;
+  const std::vector<RequestId> blobs = replica_.context.store.ListUnusedBlobs(replica_.group);
+  const std::set<RequestId> unused_blobs(blobs.begin(), blobs.end());
+  const Member primary = replica_.row().primary;
+  for (const RequestResult& result : source_results) {
+    const RequestId blob = result.request;
+    if (unused_blobs.contains(blob) && releasable_blobs_.contains(MakeReleasedBlobKey(blob)) &&
+        !replica_.context.quarantine.NeedsPayload(replica_.group, blob))
+      replica_.Send(primary, BlobExpiry{replica_.MakeHeader(replica_.GetIncarnation(primary)), blob});
+  }
 }
 
 Outcome RecordInstaller::EraseUnlistedRecords(const CatchUpReply& page) {

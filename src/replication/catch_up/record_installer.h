@@ -38,6 +38,9 @@ class RecordInstaller {
   void RaisePurgeLimit(LogIndex index) { purge_limit_ = std::max(purge_limit_, index); }
   // Raises the time floor and the horizon of `snapshot` as a purge of those would have. Returns whether there are any.
   bool PurgeOmittedTombstones(GroupSnapshot& snapshot);
+  // Rule L: asks the primary to release the unused blobs whose puts have ended. A member that skips records takes no
+  // results, so its own log never shows that. Requires: `has_skipped_records`.
+  void RequestBlobReleases(const std::vector<RequestResult>& source_results) const;
 
   // In this pass, which then goes on with the records that free space.
   bool has_skipped_records() const { return has_skipped_records_; }
