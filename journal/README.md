@@ -115,6 +115,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Batching: when a busy client sends](batching.md)
 - [The client's budgets in bytes](byte-budgets.md)
 - [A client without CPU time sheds load](load-shedding.md)
+- [Client: one load controller](one-load-controller.md)
 - [Transfers: a window for each node](transfer-scheduler.md)
 - [Hot keys that are also written](hot-keys.md)
 - [Large objects: the client streams to the voters](large-objects.md)

@@ -37,6 +37,7 @@ ClientContext::~ClientContext() {
   for (const std::shared_ptr<ClientOperation>& operation : slots_) {
     if (!operation) continue;
     operation->unlink();
+    operation->laneless_hook_.unlink();
     operation->LeaveScope();
     operation->DropCallbacks();
   }
@@ -56,6 +57,7 @@ void ClientContext::StartOperation(std::shared_ptr<ClientOperation> operation) {
   is_slot_active_[started.slot_] = true;
   JoinActiveScope(started);
   AdvanceOperation(started);
+  if (started.IsRunning() && !started.IsSubmitted()) laneless_operations_.push_back(started);
 }
 
 void ClientContext::JoinActiveScope(ClientOperation& operation) {
@@ -143,6 +145,7 @@ void ClientContext::StopOperation(ClientOperation& operation) {
   if (!operation.IsRunning()) return;
   operation.unlink();
   operation.watcher_hook_.unlink();
+  operation.laneless_hook_.unlink();
   operation.LeaveScope();
   const bool is_cancelled = cancelled_ || (operation.scope_ && operation.scope_->IsCancelled());
   admission_.Remove(operation, !is_cancelled && clock.now < operation.deadline_);
@@ -166,6 +169,7 @@ void ClientContext::AdvanceOperation(ClientOperation& operation) {
     if (std::optional<RequestDescription> request = operation.DescribeRequest()) {
       request->lacks_quorum = map_cache.LacksQuorum(map.groups[request->group]);
       admission_.Submit(operation, *request);
+      operation.laneless_hook_.unlink();
       is_slot_active_[operation.slot_] = !operation.IsQueued();
     }
   }
@@ -256,7 +260,9 @@ void ClientContext::DispatchReply(Reply&& reply) {
     if (reply.header.code == ReplyCode::kOverloaded) admission_.RecordOverload(*operation);
   }
   AdmissionControl::RecordReply(*operation);
-  if (reply.header.code != ReplyCode::kOk) admission_.RecordRefusal(*operation);
+  if (reply.header.code != ReplyCode::kOk) {
+    admission_.RecordRefusal(*operation, reply.header.code == ReplyCode::kOverloaded);
+  }
   const CancellationScope::Activation activation(operation->scope_.get());
   operation->HandleReply(std::forward<Reply>(reply));
   AdvanceOperation(*operation);
@@ -268,7 +274,11 @@ void ClientContext::HandleMapUpdate(PeerId sender, MapUpdate&& update) {
   KASKADE_COVER("client_follows_split");
   for (const std::shared_ptr<ClientOperation>& operation : slots_) {
     if (!operation) continue;
-    if (operation->IsSubmitted()) operation->SetGroup(operation->DescribeRequest()->group);
+    if (const GroupId group = operation->IsSubmitted() ? operation->DescribeRequest()->group : operation->GetGroup();
+        group != operation->GetGroup()) {
+      operation->SetGroup(group);
+      if (!operation->laneless_hook_.is_linked()) laneless_operations_.push_back(*operation);
+    }
     operation->HandleSplit();
   }
 }
@@ -316,19 +326,35 @@ void ClientContext::HandleDisconnect(PeerId peer, const Status& cause) {
   });
 }
 
+void ClientContext::HandleMapChanges() {
+  const std::vector<GroupId> learned_groups = map_cache.TakeLearnedGroups();
+  if (map_cache.TakeChanged()) {
+    for (const GroupId group : map_cache.TakeRenewedGroups()) admission_.PrioritizeProbes(group);
+    const Status bootstrap_status = map_cache.GetBootstrapStatus(/*is_expired=*/false);
+    return VisitOperations([&](ClientOperation& operation) {
+      if (bootstrap_status.code() == StatusCode::kPermissionDenied) return operation.Cancel(bootstrap_status);
+      AdvanceOperation(operation);
+    });
+  }
+  if (learned_groups.empty()) return;
+  // Advancing changes the lists. An operation that stops meanwhile lives until DestroyStoppedOperations.
+  std::vector<ClientOperation*> operations;
+  for (const GroupId group : learned_groups) {
+    admission_.VisitRunningRequests(
+        group, [&](AdmissionTicket& ticket) { operations.push_back(static_cast<ClientOperation*>(&ticket)); });
+  }
+  for (ClientOperation& operation : laneless_operations_) {
+    if (is_slot_active_[operation.slot_] != 0) operations.push_back(&operation);
+  }
+  for (ClientOperation* operation : operations) AdvanceOperation(*operation);
+}
+
 TimePoint ClientContext::Poll() {
   if (cancelled_) {
     CancelAll();
     return kNever;
   }
-  if (map_cache.TakeChanged()) {
-    for (const GroupId group : map_cache.TakeRenewedGroups()) admission_.PrioritizeProbes(group);
-    const Status bootstrap_status = map_cache.GetBootstrapStatus(/*is_expired=*/false);
-    VisitOperations([&](ClientOperation& operation) {
-      if (bootstrap_status.code() == StatusCode::kPermissionDenied) return operation.Cancel(bootstrap_status);
-      AdvanceOperation(operation);
-    });
-  }
+  HandleMapChanges();
   for (TimerWheel* wheel : {&queue_timers_, &timers_}) {
     wheel->FireTimers(clock.now, [this](Timer& timer) { ExpireOrAdvance(static_cast<ClientOperation&>(timer)); });
   }
@@ -336,13 +362,15 @@ TimePoint ClientContext::Poll() {
   indexed_listings.AdmitNext();
   list_scheduler.AdmitTickets();
   AdmitOperations();
-  health.UpdateLoad(admission_.IsCongested() || admission_.HasBacklog());
+  health.UpdateLoad(admission_.IsCongested() || admission_.HasStandingQueue());
   AdvanceWatchers();
   DestroyStoppedOperations();
   const TimePoint next_time =
       std::min({map_cache.Poll(), list_scheduler.GetNextTime(), timers_.GetNextTime(), queue_timers_.GetNextTime(),
                 admission_.GetNextTime(), buffer_pool->TrimMemory(clock.now)});
-  return deferred_tasks_.empty() && !indexed_listings.CanAdmit() ? next_time : clock.now;
+  const TimePoint deadline = deferred_tasks_.empty() && !indexed_listings.CanAdmit() ? next_time : clock.now;
+  admission_.GetPauseMeter().RecordPollDeadline(deadline);
+  return deadline;
 }
 
 void ClientContext::CancelAll() {

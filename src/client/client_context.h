@@ -58,7 +58,7 @@ class ClientContext {
   uint64_t GetStartedCount() const { return hot_groups.GetReadCount() + last_request_sequence_; }
   size_t GetRunningCount() const { return GetOperationCount() - admission_.GetQueuedCount(); }
 
-  bool RefuseNewRequest() { return admission_.RefuseNewRequest(); }
+  bool RefuseNewRequest() const { return admission_.RefuseNewRequest(); }
   void RecordBusyTime(Duration time) { admission_.RecordBusyTime(time); }
   void RecordReadSize(size_t size) { admission_.RecordReadSize(size); }
   TransferScheduler& GetTransferScheduler(RequestKind kind) { return admission_.GetTransferScheduler(kind); }
@@ -113,6 +113,7 @@ class ClientContext {
   void DispatchReply(Reply&& reply);
   void ExpireOrAdvance(ClientOperation& operation);
   void HandleMapUpdate(PeerId sender, MapUpdate&& update);
+  void HandleMapChanges();
   void AdvanceWatchers();
   TimePoint GetExpiryTime(const ClientOperation& operation) const;
   Status DescribeExpiry(const ClientOperation& operation) const;
@@ -141,6 +142,8 @@ class ClientContext {
   // For queued operations, each of which `timers_` would revisit several times a second.
   TimerWheel queue_timers_{kQueueTimerResolution, clock.now};
   std::vector<ClientOperation::WatcherList> watchers_;  // By node.
+  // The operations that no lane of their present group lists: those without admission, and those moved by a split.
+  ClientOperation::LanelessList laneless_operations_;
   AdmissionControl admission_{clock, options, *memory};
   std::vector<std::shared_ptr<ClientOperation>> slots_;
   std::vector<uint8_t> is_slot_active_;  // Lets VisitOperations skip a long queue without a cache miss for each entry.

@@ -38,8 +38,8 @@ struct ClientCoreOptions {
   // The writes to one group that may start after one that still runs. Far below GroupOptions::max_results.
   uint32_t max_group_write_span = 1024;
   Duration max_queueing_delay = 50ms;  // The window shrinks while the mean latency exceeds the normal one by more.
-  Duration backlog_age = 100ms;        // Also the interval at which the window is recomputed.
-  Duration min_shedding_time = 1s;     // See LoadShedder.
+  Duration window_update_interval = 100ms;
+  Duration backlog_age = 1s;  // The queue is served in order until its oldest request has waited this long.
   // What each request earns of a hedge, or of a repeated message during congestion. Failed nodes cost no credit.
   uint32_t hedge_percent = 10;
   uint32_t hedge_burst = 200;

@@ -84,7 +84,7 @@ def find_key_without_nodes(cluster, nodes):
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("the refused request is never one of the stalled group", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_waiting_puts_do_not_fail_those_of_another_group(start_cluster, start_client, has_trigger):
     """The control has the same fault, and no waiting puts."""
     cluster = start_cluster(nodes=9, groups=36)

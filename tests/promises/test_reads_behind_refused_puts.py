@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from cluster.client_programs import compile_client
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.status_codes import NO_SPACE, NOT_FOUND, OK
 
 # For 10 s, sends 400 puts, 20 gets and 20 deletes a second. Prints the code and the seconds of each get and delete.
@@ -43,7 +43,7 @@ int main(int, char** arguments) {
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("refused puts shrink the client's window, and then hold it"))
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_gets_and_deletes_pass_the_refused_puts_of_their_client(start_cluster, tmp_path, has_trigger):
     program = compile_client(PROGRAM, tmp_path / "program")
     cluster = start_cluster(nodes=3, groups=4, capacity_bytes=(8 if has_trigger else 800) << 20)

@@ -15,9 +15,10 @@ constexpr int kMaxLeaseFactor = 12;
 constexpr uint32_t kMaxProbesPerLane = 4;
 // They run one after another, and so cover the time in which a group peers after its change.
 constexpr uint8_t kPrioritizedProbeCount = 4;
-// A request counts as new for this many times `backlog_age`, so that a short stall does not put it behind the whole
-// backlog of an earlier overload.
-constexpr int kRecentAgeFactor = 10;
+// A category whose requests hold less than this fraction of the running cost goes first.
+constexpr size_t kCategoryShareDivisor = 8;
+// Lets the PauseMeter see a pause that begins while the client only waits for replies.
+constexpr Duration kSlowPollInterval = 5ms;
 
 }  // namespace
 
@@ -25,18 +26,11 @@ AdmissionControl::AdmissionControl(const Clock& clock, const ClientCoreOptions& 
     : clock_(clock),
       options_(options),
       memory_(memory),
-      window_(options, std::clamp<size_t>(memory.max_window_size / kBytesPerCostUnit, 1, options.max_running_requests)),
+      window_(options, std::clamp<size_t>(memory.max_window_size / kBytesPerCostUnit, 1, options.max_running_requests),
+              clock.now),
       transfer_schedulers_{{{clock, options, memory.max_window_size}, {clock, options, memory.max_window_size}}},
       credit_percent_(size_t{100} * options.hedge_burst),
       update_time_(clock.now) {}
-
-bool AdmissionControl::RefuseNewRequest() {
-  if (!shedder_.IsShedding()) return false;
-  UpdateWindow();
-  if (!shedder_.IsShedding() || std::cmp_less(queue_length_, window_.GetLimit())) return false;
-  shedder_.RecordRefusal();
-  return true;
-}
 
 void AdmissionControl::Submit(AdmissionTicket& ticket, const RequestDescription& request) {
   UpdateWindow();
@@ -45,21 +39,27 @@ void AdmissionControl::Submit(AdmissionTicket& ticket, const RequestDescription&
   ticket.group_ = request.group;
   ticket.lane_index_ = first_lane->second + static_cast<uint32_t>(request.kind);
   ticket.payload_size_ = static_cast<uint32_t>(request.payload_size);
-  ticket.is_urgent_ = request.is_urgent;
+  using Category = AdmissionTicket::Category;
+  ticket.category_ = request.kind == RequestKind::kRead ? Category::kRead
+                     : request.is_delete                ? Category::kDelete
+                                                        : Category::kPut;
+  ticket.is_sampled_ = !request.is_urgent;
+  ticket.paused_time_ = pause_meter_.GetPausedTime();
   ticket.arrival_time_ = clock_.now;
   if (request.lacks_quorum) StallLane(ticket.lane_index_);
   if (request.is_urgent) return StartLease(ticket, IsStalled(ticket) ? Share::kProbe : Share::kNew);
   if (!AcceptsNewRequest(ticket.lane_index_)) return QueueInLane(ticket);
-  demand_.arrived_cost += EstimateCost(ticket);
-  // The share of old requests is reserved, since a new one can take a freed slot before the next call of AdmitNext.
-  const size_t old_cost = std::max(GetCost(Share::kBacklog) + GetCost(Share::kLane), GetReservedCost());
-  if (GetCost(Share::kNew) + old_cost < window_.GetLimit() && window_.MayStartRequest(clock_.now))
+  // Otherwise it would take a freed slot from a queued request before the next call of AdmitNext.
+  const bool is_next =
+      queue_length_ == 0 && (ready_lanes_[kServingLane].empty() || 2 * GetCost(Share::kNew) < window_.GetLimit());
+  if (is_next && GetRunningCost() < window_.GetLimit() && window_.MayStartRequest(clock_.now)) {
     return StartLease(ticket, Share::kNew);
+  }
   MarkQueued(ticket);
   ticket.is_in_lane_ = false;
-  queue_.push_back(ticket);
+  GetCategory(ticket).queue.push_back(ticket);
   ++queue_length_;
-  demand_.has_overflowed = true;
+  queue_size_ += EstimateMemory(ticket);
 }
 
 AdmissionTicket* AdmissionControl::AdmitNext() {
@@ -82,9 +82,6 @@ AdmissionTicket* AdmissionControl::AdmitNext() {
     if (ticket == nullptr) return lane != nullptr ? &AdmitFromLane(kServingLane) : nullptr;
     Detach(*ticket);
     if (AcceptsNewRequest(ticket->lane_index_)) {
-      if (share == Share::kBacklog && IsBacklogBehindPace()) {
-        backlog_pacer_.ChargeCost(clock_.now, window_.GetMaxBacklogInterval() * EstimateCost(*ticket));
-      }
       StartLease(*ticket, share);
       return ticket;
     }
@@ -93,18 +90,39 @@ AdmissionTicket* AdmissionControl::AdmitNext() {
   return nullptr;
 }
 
-// Returns null if it is the turn of `ready_lane`, or if no request of the common queue may start.
+// Returns null if it is the turn of `ready_lane`, or if the common queue is empty.
 AdmissionTicket* AdmissionControl::ChooseFromQueue(Share& share, const Lane* ready_lane) {
-  if (queue_.empty() || (ready_lane != nullptr && !ready_lane->suspended.empty())) return nullptr;
-  const bool may_drain =
-      HasBacklog() && (GetCost(Share::kBacklog) < window_.GetBacklogLimit() || IsBacklogBehindPace());
-  const bool is_reserve_used = GetCost(Share::kBacklog) + GetCost(Share::kLane) >= GetReservedCost();
-  const bool has_new = queue_.back().arrival_time_ > clock_.now - kRecentAgeFactor * options_.backlog_age;
-  if (has_new && (is_reserve_used || (!may_drain && ready_lane == nullptr))) return &queue_.back();
-  if (!may_drain) return nullptr;
-  if (ready_lane != nullptr && ready_lane->unsent.front().arrival_time_ <= queue_.front().arrival_time_) return nullptr;
-  share = Share::kBacklog;
-  return &queue_.front();
+  if (queue_length_ == 0 || (ready_lane != nullptr && !ready_lane->suspended.empty())) return nullptr;
+  const auto choose = [&](AdmissionTicket& ticket) {
+    share = GetRunningWait(ticket) >= options_.backlog_age ? Share::kBacklog : Share::kNew;
+    return &ticket;
+  };
+  for (CategoryState& category : categories_) {
+    if (!category.queue.empty() && kCategoryShareDivisor * category.running_cost < GetRunningCost()) {
+      return choose(category.queue.front());
+    }
+  }
+  AdmissionTicket& oldest = FindOldestRequest();
+  if (!IsOldWorkBelowShare()) {
+    AdmissionTicket& ticket = HasBacklog() ? FindNewestRequest() : oldest;
+    if (GetRunningWait(ticket) < options_.backlog_age) return choose(ticket);
+  }
+  if (ready_lane != nullptr && ready_lane->unsent.front().arrival_time_ <= oldest.arrival_time_) return nullptr;
+  return choose(oldest);
+}
+
+AdmissionTicket& AdmissionControl::FindOldestRequest() {
+  const auto get_time = [](const CategoryState& category) {
+    return category.queue.empty() ? kNever : category.queue.front().arrival_time_;
+  };
+  return std::ranges::min_element(categories_, {}, get_time)->queue.front();
+}
+
+AdmissionTicket& AdmissionControl::FindNewestRequest() {
+  const auto get_time = [](const CategoryState& category) {
+    return category.queue.empty() ? TimePoint::min() : category.queue.back().arrival_time_;
+  };
+  return std::ranges::max_element(categories_, {}, get_time)->queue.back();
 }
 
 AdmissionTicket& AdmissionControl::AdmitFromLane(LaneClass lane_class) {
@@ -124,11 +142,18 @@ AdmissionTicket& AdmissionControl::AdmitFromLane(LaneClass lane_class) {
 }
 
 void AdmissionControl::ExtendOrEndLease(AdmissionTicket& ticket) {
-  // While other requests are slow too, an old one probably waits in the network, which it still loads.
-  if (window_.IsSlow() && ticket.share_ != Share::kProbe && !ticket.was_refused_ &&
+  if (ticket.share_ != Share::kProbe && !ticket.was_refused_ &&
       clock_.now < ticket.lease_start_ + kMaxLeaseFactor * options_.resend_interval) {
-    ticket.lease_end_ = clock_.now + options_.resend_interval;
-    return;
+    // While other requests are slow too, an old one probably waits in the network, which it still loads. After a pause
+    // of the client, its reply may wait in a socket.
+    const Duration paused_time = pause_meter_.GetPausedTime() - ticket.paused_time_;
+    const TimePoint end = window_.IsSlow()           ? clock_.now + options_.resend_interval
+                          : paused_time > Duration{} ? ticket.lease_start_ + window_.GetLeaseTime() + paused_time
+                                                     : clock_.now;
+    if (end > clock_.now) {
+      ticket.lease_end_ = end;
+      return;
+    }
   }
   Detach(ticket);
   QueueInLane(ticket);
@@ -145,19 +170,30 @@ void AdmissionControl::StallLane(uint32_t lane_index) {
     QueueInLane(other);
   }
   ListIfReady(lane_index);
+  ListIfStalled(lane_index);
+}
+
+void AdmissionControl::ListIfStalled(uint32_t lane_index) {
+  Lane& lane = lanes_[lane_index];
+  if (lane.is_stalled && !std::exchange(lane.is_listed_as_stalled, true)) stalled_lane_indexes_.push_back(lane_index);
 }
 
 void AdmissionControl::Remove(AdmissionTicket& ticket, bool is_answered) {
   if (!ticket.IsSubmitted()) return;
   Detach(ticket);
   if (!is_answered || !ticket.WasAdmitted()) return ListIfReady(ticket.lane_index_);
-  if (!ticket.is_urgent_) window_.AddSample(ticket.GetKind(), ticket.cost_, ticket.send_time_, clock_.now);
+  window_.RecordCompletion();
+  if (ticket.is_sampled_) {
+    window_.AddSample(ticket.GetKind(), ticket.cost_, ticket.send_time_, clock_.now,
+                      pause_meter_.GetPausedTime() - ticket.paused_time_);
+  }
   float& reduction = lanes_[ticket.lane_index_].span_reduction;
   reduction = std::max(reduction - (kSpanGrowth * static_cast<float>(ticket.cost_)), 0.0F);
   RecordProgress(ticket);
 }
 
-void AdmissionControl::RecordRefusal(AdmissionTicket& ticket) {
+void AdmissionControl::RecordRefusal(AdmissionTicket& ticket, bool is_overload) {
+  if (!is_overload) ticket.is_sampled_ = false;
   if (std::exchange(ticket.was_refused_, true) || !ticket.IsQueued() || !ticket.WasAdmitted()) return;
   // A late refusal changes the position of a suspended request, and the class of its lane.
   Detach(ticket);
@@ -209,7 +245,7 @@ bool AdmissionControl::TrySend(AdmissionTicket& ticket) {
   if (!window_.IsCongested() || clock_.now < ticket.first_send_time_ + options_.resend_interval) return true;
   if (!TrySpendCredit(ticket)) return false;
   // The wait for credit is no latency of the cluster. Counting it would prolong the congestion that caused it.
-  ticket.send_time_ = clock_.now;
+  StartSample(ticket);
   return true;
 }
 
@@ -225,7 +261,16 @@ AdmissionTicket* AdmissionControl::FindExcessRequest() {
   if (queued_count_ == 0 || (queued_count_ <= options_.max_queued_requests && !memory_.queued_requests->IsExceeded())) {
     return nullptr;
   }
-  TicketList& tickets = queue_.empty() ? lanes_[last_queued_lane_index_].unsent : queue_;
+  // Those that hold the most memory pay: the requests of unavailable groups must not fail those of others.
+  if (2 * queue_size_ < queued_size_) {
+    for (; !stalled_lane_indexes_.empty(); stalled_lane_indexes_.pop_back()) {
+      Lane& lane = lanes_[stalled_lane_indexes_.back()];
+      if (lane.is_stalled && !lane.unsent.empty()) return &lane.unsent.front();
+      lane.is_listed_as_stalled = false;
+    }
+  }
+  if (queue_length_ != 0) return &FindOldestRequest();
+  TicketList& tickets = lanes_[last_queued_lane_index_].unsent;
   return tickets.empty() ? nullptr : &tickets.front();
 }
 
@@ -241,25 +286,23 @@ uint32_t AdmissionControl::EstimateCost(const AdmissionTicket& ticket) const {
 }
 
 bool AdmissionControl::HasBacklog() const {
-  return !queue_.empty() && queue_.front().arrival_time_ + options_.backlog_age <= clock_.now;
+  return std::ranges::any_of(categories_, [&](const CategoryState& category) {
+    return !category.queue.empty() && GetRunningWait(category.queue.front()) >= options_.backlog_age;
+  });
 }
 
-bool AdmissionControl::IsBacklogBehindPace() const {
-  return window_.GetMaxBacklogInterval() != Duration::max() && backlog_pacer_.GetAdmissionTime() <= clock_.now;
+bool AdmissionControl::HasStandingQueue() const {
+  return std::ranges::any_of(categories_, [&](const CategoryState& category) {
+    return !category.queue.empty() &&
+           category.queue.front().arrival_time_ + options_.window_update_interval <= clock_.now;
+  });
 }
 
 TimePoint AdmissionControl::GetNextTime() const {
   TimePoint time = std::min(transfer_schedulers_[0].GetNextTime(), transfer_schedulers_[1].GetNextTime());
   if (!window_.MayStartRequest(clock_.now)) time = std::min(time, window_.GetNextStartTime());
-  if (queue_.empty()) return time;
-  const TimePoint pace_time = backlog_pacer_.GetAdmissionTime();
-  return std::min({time, pace_time > clock_.now ? pace_time : kNever, clock_.now + options_.backlog_age / 2});
-}
-
-size_t AdmissionControl::GetReservedCost() const {
-  const size_t quarter = (window_.GetLimit() + 3) / 4;
-  if (!ready_lanes_[kServingLane].empty()) return quarter;
-  return HasBacklog() ? std::min(quarter, window_.GetBacklogLimit()) : 0;
+  if (window_.IsSlow() && GetRunningCost() != 0) return std::min(time, clock_.now + kSlowPollInterval);
+  return queue_length_ == 0 ? time : std::min(time, clock_.now + options_.window_update_interval / 2);
 }
 
 // The writes of a group form a sliding window, so that none is overtaken by more than the group remembers (rule D).
@@ -323,6 +366,7 @@ void AdmissionControl::QueueInLane(AdmissionTicket& ticket) {
   tickets.insert(ticket.IsRefusedWrite() ? tickets.begin() : tickets.end(), ticket);
   MarkQueued(ticket);
   last_queued_lane_index_ = ticket.lane_index_;
+  ListIfStalled(ticket.lane_index_);
   ListIfReady(ticket.lane_index_);
 }
 
@@ -341,6 +385,7 @@ void AdmissionControl::StartLease(AdmissionTicket& ticket, Share share) {
   lane.running.push_back(ticket);
   ++lane.running_count;
   running_costs_[static_cast<size_t>(share)] += ticket.cost_;
+  if (share != Share::kProbe) GetCategory(ticket).running_cost += ticket.cost_;
   credit_percent_ =
       std::min(credit_percent_ + size_t{options_.hedge_percent} * ticket.cost_, size_t{100} * options_.hedge_burst);
 }
@@ -350,24 +395,21 @@ void AdmissionControl::Detach(AdmissionTicket& ticket) {
   if (std::exchange(ticket.state_, AdmissionTicket::State::kUnsubmitted) == AdmissionTicket::State::kQueued) {
     --queued_count_;
     queued_size_ -= EstimateMemory(ticket);
-    if (!std::exchange(ticket.is_in_lane_, true)) --queue_length_;
+    if (std::exchange(ticket.is_in_lane_, true)) return;
+    --queue_length_;
+    queue_size_ -= EstimateMemory(ticket);
     return;
   }
   --lanes_[ticket.lane_index_].running_count;
   running_costs_[static_cast<size_t>(ticket.share_)] -= ticket.cost_;
+  if (ticket.share_ != Share::kProbe) GetCategory(ticket).running_cost -= ticket.cost_;
 }
 
 void AdmissionControl::UpdateWindow() {
   if (window_.IsCongested()) window_.StartDrainIfDue(clock_);
-  if (clock_.now < update_time_ + options_.backlog_age) return;
-  demand_.running_cost = GetRunningCost();
-  if (!queue_.empty()) demand_.backlog_wait = std::max<Duration>(clock_.now - queue_.front().arrival_time_, 1ns);
-  const int64_t queue_growth = queue_length_ - std::exchange(previous_queue_length_, queue_length_);
-  demand_.has_backlog_grown = queue_growth > 0;
-  // During an outage only the lanes grow, and afterwards they shrink at the cost of the common queue.
-  const auto total_growth = static_cast<int64_t>(queued_count_ - std::exchange(previous_queued_count_, queued_count_));
-  shedder_.Update(clock_.now - update_time_, std::min(queue_growth, total_growth), demand_.backlog_wait);
-  window_.UpdateLimits(clock_.now - std::exchange(update_time_, clock_.now), std::exchange(demand_, {}));
+  const TimePoint running_time = pause_meter_.GetRunningTime();
+  if (running_time < update_time_ + options_.window_update_interval) return;
+  window_.UpdateLimit(running_time - std::exchange(update_time_, running_time), queue_length_ != 0);
   if (window_.IsCongested()) credit_percent_ = std::min(credit_percent_, 100 * window_.GetLimit());
 }
 

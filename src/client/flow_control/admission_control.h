@@ -7,11 +7,10 @@
 #include <deque>
 #include <vector>
 
-#include "base/rate_limiter.h"
 #include "base/types.h"
 #include "client/core_options.h"
 #include "client/flow_control/client_memory.h"
-#include "client/flow_control/load_shedder.h"
+#include "client/flow_control/pause_meter.h"
 #include "client/flow_control/request_window.h"
 #include "client/flow_control/transfer_scheduler.h"
 
@@ -23,6 +22,7 @@ struct RequestDescription {
   size_t payload_size = 0;    // For a read, the most that it can return.
   bool is_urgent = false;     // Its first lease is granted at once, and its latency says nothing about the load.
   bool lacks_quorum = false;  // By the map.
+  bool is_delete = false;
 };
 
 // The state that AdmissionControl keeps in each request.
@@ -43,6 +43,8 @@ class AdmissionTicket {
   enum class State : uint8_t { kUnsubmitted, kQueued, kRunning };
   // The part of the window that a running request uses.
   enum class Share : uint8_t { kNew, kBacklog, kLane, kProbe, kCount };
+  // The part of the common queue in which it waits. Full disks refuse puts for seconds, but serve deletes.
+  enum class Category : uint8_t { kRead, kPut, kDelete, kCount };
 
   using Hook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
@@ -54,15 +56,17 @@ class AdmissionTicket {
   TimePoint lease_start_;
   TimePoint lease_end_ = kNever;
   TimePoint first_send_time_;
-  TimePoint send_time_;    // From which its latency is measured.
-  uint32_t sequence_ = 0;  // Its lane's `started_cost` at the start of its lease.
+  TimePoint send_time_;     // From which its latency is measured.
+  Duration paused_time_{};  // Of the PauseMeter at `send_time_`, or at `arrival_time_` before the first lease.
+  uint32_t sequence_ = 0;   // Its lane's `started_cost` at the start of its lease.
   GroupId group_ = 0;
   uint32_t lane_index_ = 0;
   uint32_t payload_size_ = 0;
   uint32_t cost_ = 0;
   State state_ = State::kUnsubmitted;
   Share share_ = Share::kNew;
-  bool is_urgent_ = false;
+  Category category_ = Category::kRead;
+  bool is_sampled_ = true;    // Whether its latency shows the load.
   bool was_refused_ = false;  // During this lease.
   bool has_reply_ = false;    // Since its last message.
   bool is_in_lane_ = true;    // Otherwise it waits in the common queue.
@@ -71,8 +75,9 @@ class AdmissionTicket {
 // The one policy that limits the load of a client (journal/admission.md). A request may send only while it has a lease
 // on a part of the window. Without one it waits here, where it costs the nodes nothing.
 //
-// - An overload queues in one common queue. New requests go first, and the backlog drains in order beside them.
-//   If the client's own thread is the limit for seconds, new requests are refused while that queue exceeds the window.
+// - Requests beyond the window wait in one common queue, in order. Once that holds a backlog, the newest requests and
+//   the oldest get half of the window each, and all that the others leave. Reads, puts and deletes each get an eighth
+//   first. New requests are refused only while the client's thread cannot serve the queue within the timeout.
 // - A request whose lease ends waits in its lane: the reads, or the writes, of one group. A lane that completed nothing
 //   during that lease, or whose group lacks a quorum, is stalled. It then runs only a few probes, outside the window,
 //   until one of them completes. The stalled lanes take turns, but those whose group has just changed go first.
@@ -88,8 +93,9 @@ class AdmissionControl {
   TransferScheduler& GetTransferScheduler(RequestKind kind) { return transfer_schedulers_[static_cast<size_t>(kind)]; }
 
   // Call before a caller's request is created. Returns whether it must fail at once.
-  bool RefuseNewRequest();
-  void RecordBusyTime(Duration time) { shedder_.RecordBusyTime(time); }
+  bool RefuseNewRequest() const { return queue_length_ >= window_.GetMaxQueueLength(); }
+  void RecordBusyTime(Duration time) { window_.RecordBusyTime(time, clock_.now); }
+  PauseMeter& GetPauseMeter() { return pause_meter_; }
 
   // Gives `ticket` a lease or queues it. It must stay alive until Remove.
   void Submit(AdmissionTicket& ticket, const RequestDescription& request);
@@ -107,7 +113,8 @@ class AdmissionControl {
   void RecordNoSpace(const AdmissionTicket& ticket);
 
   // Records that a node refused the request or lost its connection. So it does not wait in the network.
-  void RecordRefusal(AdmissionTicket& ticket);
+  // Unless `is_overload`, its latency is that of a failover or of its own retries, and says nothing about the load.
+  void RecordRefusal(AdmissionTicket& ticket, bool is_overload = false);
   // Records that a node refused a write as overloaded. Fewer writes of its lane then run at a time.
   void RecordOverload(const AdmissionTicket& ticket);
   // A reply shows that a message has left the network, so the next one needs no credit.
@@ -120,13 +127,27 @@ class AdmissionControl {
   bool TryHedge(const AdmissionTicket& ticket);
   bool TrySend(AdmissionTicket& ticket);
   // Makes the next messages of a running request count as its first ones. For a new row of its group.
-  void ResetSendTime(AdmissionTicket& ticket) const { ticket.first_send_time_ = ticket.send_time_ = clock_.now; }
+  void ResetSendTime(AdmissionTicket& ticket) const {
+    ticket.first_send_time_ = clock_.now;
+    StartSample(ticket);
+  }
+
+  // Calls `visit` for each request that has a lease, and was submitted for `group`. It must not change any request.
+  template <typename Visit>
+  void VisitRunningRequests(GroupId group, Visit visit) {
+    const auto first_lane = first_lane_indexes_.find(group);
+    if (first_lane == first_lane_indexes_.end()) return;
+    for (const uint32_t index : {first_lane->second, first_lane->second + 1}) {
+      for (AdmissionTicket& ticket : lanes_[index].running) visit(ticket);
+    }
+  }
 
   // Returns a request that was never admitted and must be failed, if the queue exceeds its memory, or null.
   AdmissionTicket* FindExcessRequest();
   bool IsStalled(const AdmissionTicket& ticket) const { return lanes_[ticket.lane_index_].is_stalled; }
   bool IsCongested() const { return window_.IsCongested(); }
-  bool HasBacklog() const;
+  // Whether a request has waited for the window for a whole `window_update_interval`.
+  bool HasStandingQueue() const;
   size_t GetQueuedCount() const { return queued_count_; }
   // Returns when AdmitNext or a window's TakeNext may succeed although no lease has ended.
   TimePoint GetNextTime() const;
@@ -162,14 +183,35 @@ class AdmissionControl {
     uint8_t prioritized_probe_count = 0;
     bool is_stalled = false;
     bool probes_with_unsent = false;
+    bool is_listed_as_stalled = false;              // In `stalled_lane_indexes_`.
     std::array<bool, kLaneClassCount> is_listed{};  // In `ready_lanes_`.
   };
 
+  struct CategoryState {
+    TicketList queue;         // In the order of arrival.
+    size_t running_cost = 0;  // Without probes.
+  };
+
+  CategoryState& GetCategory(const AdmissionTicket& ticket) {
+    return categories_[static_cast<size_t>(ticket.category_)];
+  }
+  // Both require that the common queue is not empty.
+  AdmissionTicket& FindOldestRequest();
+  AdmissionTicket& FindNewestRequest();
+  Duration GetRunningWait(const AdmissionTicket& ticket) const {
+    return clock_.now - ticket.arrival_time_ - (pause_meter_.GetPausedTime() - ticket.paused_time_);
+  }
+  bool HasBacklog() const;
+  bool IsOldWorkBelowShare() const {
+    return 2 * (GetCost(Share::kBacklog) + GetCost(Share::kLane)) < window_.GetLimit();
+  }
+  void StartSample(AdmissionTicket& ticket) const {
+    ticket.send_time_ = clock_.now;
+    ticket.paused_time_ = pause_meter_.GetPausedTime();
+  }
   size_t GetCost(Share share) const { return running_costs_[static_cast<size_t>(share)]; }
   size_t GetRunningCost() const { return GetCost(Share::kNew) + GetCost(Share::kBacklog) + GetCost(Share::kLane); }
   uint32_t EstimateCost(const AdmissionTicket& ticket) const;
-  bool IsBacklogBehindPace() const;
-  size_t GetReservedCost() const;
   static uint32_t GetWriteSpan(uint32_t lane_index, const Lane& lane);
   uint32_t GetMaxWriteSpan(const Lane& lane) const {
     return options_.max_group_write_span - static_cast<uint32_t>(lane.span_reduction);
@@ -182,6 +224,7 @@ class AdmissionControl {
   AdmissionTicket& AdmitFromLane(LaneClass lane_class);
   AdmissionTicket* ChooseFromQueue(Share& share, const Lane* ready_lane);
   void StallLane(uint32_t lane_index);
+  void ListIfStalled(uint32_t lane_index);
   static size_t EstimateMemory(const AdmissionTicket& ticket);
   void MarkQueued(AdmissionTicket& ticket);
   void QueueInLane(AdmissionTicket& ticket);
@@ -193,11 +236,12 @@ class AdmissionControl {
   const Clock& clock_;
   const ClientCoreOptions& options_;
   ClientMemory& memory_;
+  PauseMeter pause_meter_{clock_};
   RequestWindow window_;
-  LoadShedder shedder_{options_};
   std::array<TransferScheduler, 2> transfer_schedulers_;
-  RateLimiter backlog_pacer_{options_.backlog_age / 5};
-  TicketList queue_;  // In the order of arrival.
+  std::array<CategoryState, static_cast<size_t>(AdmissionTicket::Category::kCount)> categories_;
+  size_t queue_length_ = 0;  // Of the common queue.
+  size_t queue_size_ = 0;    // Its part of `queued_size_`.
   std::vector<Lane> lanes_;
   boost::unordered_flat_map<GroupId, uint32_t> first_lane_indexes_;  // Each group has two adjacent lanes.
   // By class, the lanes that had room for a queued request, served in turn.
@@ -207,16 +251,12 @@ class AdmissionControl {
   size_t queued_size_ = 0;
   size_t charged_size_ = 0;  // `queued_size_`, when it was last charged to `memory_`.
   uint32_t last_queued_lane_index_ = 0;
+  std::vector<uint32_t> stalled_lane_indexes_;  // Includes each stalled lane that has unsent requests.
   size_t credit_percent_;
   double mean_read_size_ = UINT32_MAX;  // Until the first reply, each read is as large as it can be.
   uint32_t read_size_count_ = 0;
 
-  TimePoint update_time_;
-  RequestWindow::Demand demand_;
-  int64_t queue_length_ = 0;  // Of `queue_`.
-  // At `update_time_`.
-  int64_t previous_queue_length_ = 0;
-  size_t previous_queued_count_ = 0;
+  TimePoint update_time_;  // The running time of the last update of `window_`.
 };
 
 }  // namespace kaskade

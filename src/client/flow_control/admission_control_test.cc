@@ -36,20 +36,51 @@ class AdmissionControlTest : public testing::Test {
   std::deque<AdmissionTicket> tickets_;
 };
 
-TEST_F(AdmissionControlTest, GivesAFreedSlotToTheNewestRequest) {
+TEST_F(AdmissionControlTest, ServesAShortQueueInOrder) {
   for (int count = 0; count < 11; ++count) Submit();
   EXPECT_TRUE(AdmitAll().empty());
   admission_.Remove(tickets_[0], true);
-  EXPECT_EQ(AdmitAll(), std::vector{10});
+  EXPECT_TRUE(Submit().IsQueued());
+  EXPECT_EQ(AdmitAll(), std::vector{8});
 }
 
-TEST_F(AdmissionControlTest, ReservesAQuarterOfTheWindowForTheBacklog) {
-  for (int count = 0; count < 11; ++count) Submit();
+TEST_F(AdmissionControlTest, BacklogAndNewestRequestsEachGetHalfOfTheWindow) {
+  for (int count = 0; count < 18; ++count) Submit();
   clock_.now += options_.backlog_age;
+  for (int count = 0; count < 10; ++count) Submit();
   for (int index = 0; index < 8; ++index) admission_.Remove(tickets_[index], false);
-  for (int count = 0; count < 6; ++count) EXPECT_FALSE(Submit().IsQueued());
-  EXPECT_TRUE(Submit().IsQueued());
-  EXPECT_EQ(AdmitAll(), (std::vector{8, 9}));
+  EXPECT_EQ(AdmitAll(), (std::vector{8, 9, 10, 11, 27, 26, 25, 24}));
+}
+
+TEST_F(AdmissionControlTest, ReadsAndDeletesPassAQueueOfPuts) {
+  for (GroupId group = 0; group < 20; ++group) Submit({.kind = RequestKind::kWrite, .group = group});
+  Submit({.kind = RequestKind::kWrite, .group = 20, .is_delete = true});
+  Submit();
+  for (int index = 0; index < 3; ++index) admission_.Remove(tickets_[index], false);
+  EXPECT_EQ(AdmitAll(), (std::vector{21, 20, 8}));
+}
+
+TEST_F(AdmissionControlTest, PauseOfTheClientEndsNoLease) {
+  AdmissionTicket& ticket = Submit();
+  admission_.GetPauseMeter().RecordPollDeadline(clock_.now + 10ms);
+  clock_.now += 1s;
+  admission_.ExtendOrEndLease(ticket);
+  EXPECT_FALSE(ticket.IsQueued());
+  admission_.GetPauseMeter().RecordPollDeadline(ticket.GetLeaseEnd());
+  clock_.now = ticket.GetLeaseEnd();
+  admission_.ExtendOrEndLease(ticket);
+  EXPECT_TRUE(ticket.IsQueued());
+}
+
+TEST_F(AdmissionControlTest, LatencyOfRefusedRequestsIsNoCongestion) {
+  for (int count = 0; count < 20; ++count) {
+    AdmissionTicket& ticket = Submit();
+    if (count != 0) admission_.RecordRefusal(ticket);
+    clock_.now += count == 0 ? 1ms : 300ms;
+    admission_.Remove(ticket, true);
+    clock_.now += options_.window_update_interval;
+  }
+  EXPECT_FALSE(admission_.IsCongested());
 }
 
 TEST_F(AdmissionControlTest, CountsPayloads) {
@@ -63,7 +94,7 @@ TEST_F(AdmissionControlTest, QueuedReadsCostWhatRecentOnesReturned) {
   EXPECT_EQ(admission_.GetQueuedCount(), 5);
   admission_.RecordReadSize(48 * 1024);
   admission_.Remove(tickets_[0], true);
-  EXPECT_EQ(AdmitAll(), (std::vector{5, 4}));
+  EXPECT_EQ(AdmitAll(), (std::vector{1, 2}));
 }
 
 TEST_F(AdmissionControlTest, StalledLaneTakesNoSlotsAndResumesAfterAProbe) {
@@ -104,7 +135,7 @@ TEST_F(AdmissionControlTest, HighLatencyExtendsOnlyTheLeasesOfUnansweredRequests
     AdmissionTicket& sample = Submit({.group = 2});
     clock_.now += latency;
     admission_.Remove(sample, true);
-    clock_.now += options_.backlog_age;
+    clock_.now += options_.window_update_interval;
     AdmitAll();
   }
   AdmissionTicket& unanswered = Submit();
@@ -130,12 +161,13 @@ TEST_F(AdmissionControlTest, SuspendedRequestGoesBeforeTheBacklog) {
   for (int count = 0; count < 10; ++count) Submit({.group = 1});
   clock_.now += 1ms;
   admission_.Remove(tickets_[0], true);
-  AdmissionTicket& newest = Submit({.group = 1});
+  ASSERT_EQ(AdmitAll(), std::vector{8});
   admission_.Remove(tickets_[1], true);
   ASSERT_EQ(AdmitAll(), std::vector{9});
-  clock_.now = newest.GetLeaseEnd();
-  admission_.ExtendOrEndLease(newest);
-  EXPECT_EQ(AdmitAll(), std::vector{10});
+  Submit({.group = 1});
+  clock_.now = tickets_[9].GetLeaseEnd();
+  admission_.ExtendOrEndLease(tickets_[9]);
+  EXPECT_EQ(AdmitAll(), std::vector{9});
 }
 
 TEST_F(AdmissionControlTest, RefusedWriteResumesAlthoughTheWindowIsFull) {
@@ -172,6 +204,13 @@ TEST_F(AdmissionControlTest, FullQueueGivesUpItsOldestRequest) {
   EXPECT_EQ(admission_.FindExcessRequest(), nullptr);
   Submit();
   EXPECT_EQ(admission_.FindExcessRequest(), &tickets_[8]);
+}
+
+TEST_F(AdmissionControlTest, FullQueueGivesUpTheRequestsOfAnUnavailableGroupFirst) {
+  options_.max_queued_requests = 5;
+  for (int count = 0; count < 5; ++count) Submit({.group = 1, .lacks_quorum = true});
+  for (int count = 0; count < 9; ++count) Submit();
+  EXPECT_EQ(admission_.FindExcessRequest(), &tickets_[0]);
 }
 
 // Clients in front of a model of a cluster: one FIFO server, then a fixed delay. Arrivals are random. Each lease sends
@@ -242,6 +281,7 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
     std::fill_n(outage_ends_.begin(), group_count, clock_.now + duration);
   }
 
+  ClientCoreOptions options_;
   int capacity_ = kCapacity;
   Duration delay_ = 4ms;
   Duration busy_time_{};       // Of each client's thread in each step.
@@ -295,7 +335,6 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
   }
 
   Clock clock_{TimePoint(1h)};
-  ClientCoreOptions options_;
   ClientMemory memory_{SIZE_MAX};
   std::mt19937_64 random_;  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   std::deque<Clock> clocks_;
@@ -310,14 +349,15 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
 
 INSTANTIATE_TEST_SUITE_P(ClientCounts, AdmissionModelTest, testing::Values(1, 8));
 
-TEST_P(AdmissionModelTest, NewRequestsAreFastWhileTheBacklogDrains) {
+TEST_P(AdmissionModelTest, NewRequestsPassTheBacklogWhileItDrains) {
   Run(2s, 0.4);
   EXPECT_GE(Run(10s, 2).completed_count, 10'000 * kCapacity * 99 / 100);
   Run(2s, 0.4);
   Summary summary = Run(5s, 0.4);
   EXPECT_GT(CountQueued(), 0);
-  EXPECT_LE(summary.GetNewWait(1), 2 * delay_);
-  EXPECT_GE(Drain(0.4), 0.8);
+  EXPECT_LE(summary.GetNewWait(0.5), delay_ + (3 * options_.max_queueing_delay / 2));
+  EXPECT_LE(summary.GetNewWait(1), options_.backlog_age);
+  EXPECT_GE(Drain(0.4), 0.9);
 }
 
 TEST_P(AdmissionModelTest, BacklogDrainsAlthoughLatencyStaysHigh) {
@@ -345,17 +385,17 @@ TEST_P(AdmissionModelTest, BacklogOfAnOutageDrainsAlsoIfSomeGroupsReturnLate) {
   EXPECT_EQ(CountQueued(), 0);
 }
 
-TEST_P(AdmissionModelTest, BusyThreadShedsOnlyTheExcessOfASustainedOverload) {
+TEST_P(AdmissionModelTest, BusyThreadShedsOnlyWhatCannotStartBeforeItsTimeout) {
+  options_.client.timeout = 10s;
   Run(2s, 0.4);
   busy_time_ = 1ms;
-  EXPECT_EQ(Run(2500ms, 2.2).refused_count, 0);
-  Run(6s, 2.2);
-  Summary summary = Run(10s, 2.2);
-  EXPECT_GE(summary.completed_count, 10'000 * kCapacity * 95 / 100);
+  EXPECT_EQ(Run(8s, 2).refused_count, 0);
+  Run(4s, 2);
+  const Summary summary = Run(10s, 2);
+  EXPECT_GE(summary.completed_count, 10'000 * kCapacity * 99 / 100);
   EXPECT_GT(summary.refused_count, 0);
-  EXPECT_LT(summary.GetNewWait(1), 1s);
-  EXPECT_LT(CountQueued(), 200 * kCapacity);
-  Run(500ms, 0.4);
+  EXPECT_LT(CountQueued(), 10'500 * kCapacity);
+  Run(3s, 0.4);
   EXPECT_EQ(Run(5s, 0.4).refused_count, 0);
 }
 

@@ -46,7 +46,8 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
   // send nor complete.
   virtual void HandleSplit() {}
 
-  // Runs after each event and each map change, once there is a map. The first call must not complete the operation.
+  // Runs after each event, each new map and each new row of its group, once there is a map. The first call must not
+  // complete the operation.
   virtual void Advance() = 0;
 
   // Completes the operation with `cause`: its deadline passed, or it was cancelled. Must call Stop.
@@ -109,6 +110,11 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
   WatcherHook watcher_hook_;
   using WatcherList = boost::intrusive::list<
       ClientOperation, boost::intrusive::member_hook<ClientOperation, WatcherHook, &ClientOperation::watcher_hook_>,
+      boost::intrusive::constant_time_size<false>>;
+
+  WatcherHook laneless_hook_;
+  using LanelessList = boost::intrusive::list<
+      ClientOperation, boost::intrusive::member_hook<ClientOperation, WatcherHook, &ClientOperation::laneless_hook_>,
       boost::intrusive::constant_time_size<false>>;
 
   uint32_t slot_ = kNoSlot;

@@ -26,7 +26,8 @@ class WriteOperation final : public ClientOperation {
     return RequestDescription{.kind = RequestKind::kWrite,
                               .group = context_.map.GetGroupOfKey(request_.key),
                               .payload_size = request_.payload ? request_.payload->size() : 0,
-                              .is_urgent = request_.kind == EntryKind::kPut && !request_.payload};
+                              .is_urgent = request_.kind == EntryKind::kPut && !request_.payload,
+                              .is_delete = request_.kind == EntryKind::kDelete};
   }
   // Rule Y7: the request ID, the timestamp and the uncertain attempts stay. The child's term makes Advance send again.
   void HandleSplit() override { request_.header.group = context_.map.GetGroupOfKey(request_.key); }

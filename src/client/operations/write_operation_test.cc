@@ -73,7 +73,7 @@ TEST_F(WriteTest, GoesThroughAnotherVoterWhileOnlyThePrimaryIsSilent) {
 TEST_F(WriteTest, CongestionBoundsResends) {
   constexpr size_t kWriteCount = 1000;
   Reply(StartPut(), ReplyCode::kOk);
-  AdvanceTime(options_.backlog_age);
+  AdvanceTime(options_.window_update_interval);
   for (size_t count = 0; count < kWriteCount; ++count) {
     client_->Put("key", Bytes::Copy("value"), {}, [](const Result<Version>&) {});
   }
@@ -82,7 +82,7 @@ TEST_F(WriteTest, CongestionBoundsResends) {
   size_t replied_count = 0;
   const auto count_resends = [&](Duration duration) {
     for (const TimePoint end = clock_.now + duration; clock_.now < end;) {
-      AdvanceTime(options_.backlog_age);
+      AdvanceTime(options_.window_update_interval);
       Reply(attempts.at(replied_count++), ReplyCode::kOk);
     }
     return TakeRequests<WriteRequest>().size();
@@ -96,14 +96,14 @@ TEST_F(WriteTest, CongestionBoundsResends) {
 TEST_F(WriteTest, DeferredResendsDoNotProlongCongestion) {
   constexpr size_t kWriteCount = 2000;
   Reply(StartPut(), ReplyCode::kOk);
-  AdvanceTime(options_.backlog_age);
+  AdvanceTime(options_.window_update_interval);
   size_t success_count = 0;
   for (size_t count = 0; count < kWriteCount; ++count) {
     client_->Put("key", Bytes::Copy("value"), {}, [&](const Result<Version>& result) { success_count += result.ok(); });
   }
   const auto attempts = TakeRequests<WriteRequest>();
   for (const auto& late_attempt : std::span(attempts).first(20)) {
-    AdvanceTime(options_.backlog_age);
+    AdvanceTime(options_.window_update_interval);
     Reply(late_attempt, ReplyCode::kOk);
   }
   network_.messages.clear();

@@ -176,7 +176,7 @@ void MapCache::LearnRow(GroupId group, const GroupRow& row) {
   KASKADE_COVER("client_learns_row_from_reply");
   if (const Epoch epoch = FindAddedEpoch(map_.groups[group], row); epoch != 0) unconfirmed_epochs_[group] = epoch;
   MergeRow(mutable_map_.groups[group], row);
-  changed_ = true;
+  learned_groups_.push_back(group);
 }
 
 void MapCache::LearnEpoch(NodeId node, Epoch epoch) {

@@ -53,7 +53,9 @@ class MapCache {
   // For stuck requests: asks some node, and every few times a monitor, for a newer map. Rate-limited.
   void RequestRefresh();
 
-  // Returns whether anything changed since the last call.
+  // Returns the groups whose rows LearnRow has changed since the last call.
+  std::vector<GroupId> TakeLearnedGroups() { return std::exchange(learned_groups_, {}); }
+  // Returns whether anything else changed since the last call.
   bool TakeChanged() { return std::exchange(changed_, false); }
   // Returns whether splits, or a correction that undoes some, have changed the set of groups since the last call.
   bool TakeGroupSetChanged() { return std::exchange(has_group_set_changed_, false); }
@@ -95,6 +97,7 @@ class MapCache {
   std::vector<MonitorState> monitors_;
   std::map<GroupId, Epoch> unconfirmed_epochs_;  // Of the rows that have a version or a term which no map has shown.
   std::vector<GroupId> renewed_groups_;
+  std::vector<GroupId> learned_groups_;
   std::optional<PeerId> asked_monitor_;  // The one that RequestRefresh asked last.
   NodeId fetch_node_ = kNoNode;          // The node that was last asked for a delta, until it answers.
   boost::circular_buffer<Epoch> denied_epochs_{16};
