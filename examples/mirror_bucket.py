@@ -16,7 +16,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Optional
+from typing import Any
 
 import boto3
 import botocore.session
@@ -48,6 +48,7 @@ MIGRATIONS = [
 IS_ROW = "bucket_id = :bucket_id AND key = :key"
 IS_OF_OTHER_BUCKET = "bucket_id != :bucket_id AND key = :key"
 IS_IN_RANGE = "hash BETWEEN :first_hash AND :last_hash"
+IS_TASK_IN_RANGE = "json_extract(change, '$.hash') BETWEEN :first_hash AND :last_hash"
 COPIED_HEADERS = ("cache-control", "content-disposition", "content-encoding", "content-language", "content-type",
                   "expires", "x-amz-meta-")
 HEADERS_METADATA_NAME = "mirrored-headers"  # Carries them through boto3, which would recode or refuse some.
@@ -150,11 +151,12 @@ class Mirror:
         elif change["change"] == "rescan":
             state = f"CASE WHEN state >= {POSSIBLY_LOST} THEN {POSSIBLY_LOST} ELSE {UNCONFIRMED} END"
             self.execute(f"UPDATE objects SET state = {state} WHERE {IS_IN_RANGE}", change)
+            self.execute("UPDATE tasks SET change = json_set(change, '$.is_unconfirmed', 1)"
+                         f" WHERE kind = 'put' AND {IS_TASK_IN_RANGE}", change)
         elif change["change"] == "loss":
             self.execute(f"UPDATE objects SET state = {POSSIBLY_LOST}, shown_version = NULL WHERE {IS_IN_RANGE}",
                          change)
-            self.execute("DELETE FROM tasks WHERE json_extract(change, '$.hash') BETWEEN :first_hash AND :last_hash",
-                         change)
+            self.execute(f"DELETE FROM tasks WHERE {IS_TASK_IN_RANGE}", change)
             self.execute("INSERT INTO loss_scans VALUES (:first_hash, :last_hash)", change)
         else:
             self.end_scan(change)
@@ -163,6 +165,8 @@ class Mirror:
         rows = self.execute(f"SELECT * FROM objects WHERE {IS_ROW}", change)
         row = rows[0] if rows else None
         if row is not None and not self.is_newer(change, row):
+            if change["change"] == "delete":
+                self.execute(f"DELETE FROM tasks WHERE {IS_ROW} AND kind = 'put'", change)
             if change["version"] == row["version"] and row["etag"] in ("", change.get("etag")):
                 self.execute(f"UPDATE objects SET state = {CURRENT} WHERE {IS_ROW}", change)
             elif row["state"] == POSSIBLY_LOST:
@@ -200,6 +204,7 @@ class Mirror:
         return row["state"] == KEPT and version > parse_version(row["shown_version"] or "0.0")
 
     def end_scan(self, scan: Change) -> None:
+        self.execute(f"DELETE FROM tasks WHERE json_extract(change, '$.is_unconfirmed') AND {IS_TASK_IN_RANGE}", scan)
         self.retry_obsolete_rows("TRUE", scan)
         for row in self.execute(f"SELECT * FROM objects WHERE {IS_IN_RANGE} AND state = {UNCONFIRMED}", scan):
             self.add_task("delete", dict(row))
@@ -244,23 +249,22 @@ class Mirror:
                 self.report_key(f"a {task['kind']} failed and will be retried, {error!r}", change["key"], sys.stderr)
                 self.execute(f"UPDATE tasks SET due_time = {time.time() + RETRY_INTERVAL_S} WHERE {IS_ROW}", change)
 
-    def open_object(self, change: Change, **options: Any) -> Optional[dict[str, Any]]:
-        """Returns None if the source has changed again, so that another line for the key will follow."""
-        try:
-            return dict(self.source.get_object(Bucket=change["bucket"], Key=change["key"],
-                                               IfMatch=change.get("etag") or "*", **options))
-        except ClientError as error:
-            if get_status(error) not in (404, 412):
-                raise
-            return None
+    def open_object(self, change: Change, **options: Any) -> dict[str, Any]:
+        return dict(self.source.get_object(Bucket=change["bucket"], Key=change["key"],
+                                           IfMatch=change.get("etag") or "*", **options))
 
     def has_row_of_other_bucket(self, change: Change) -> bool:
         return bool(self.execute(f"SELECT 1 FROM objects WHERE {IS_OF_OTHER_BUCKET} AND state != {OBSOLETE}", change))
 
     def copy_object(self, change: Change) -> None:
-        response = self.open_object(change)
-        if response is None:
-            return
+        try:
+            response = self.open_object(change)
+        except ClientError as error:
+            # The source has changed again, so another line for the key will follow. After a loss none may: the bucket's
+            # record is in other groups. Such a task is retried until it succeeds or a line replaces it.
+            if get_status(error) in (404, 412) and not change["is_survivor"]:
+                return
+            raise
         with contextlib.closing(response["Body"]) as body:
             # A loss may have brought back an earlier bucket of that name.
             if change["is_survivor"] and self.has_row_of_other_bucket(change):
@@ -291,7 +295,8 @@ class Mirror:
         """Reads the first byte of each part."""
         part_number, part_count = 1, 1
         try:
-            while part_number <= part_count and (response := self.open_object(change, PartNumber=part_number)):
+            while part_number <= part_count:
+                response = self.open_object(change, PartNumber=part_number)
                 with contextlib.closing(response["Body"]) as body:
                     body.read(1)
                 part_number, part_count = part_number + 1, response.get("PartsCount", 1)

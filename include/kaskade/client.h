@@ -76,6 +76,9 @@ struct KeyLocation {
   uint64_t last_hash = 0;         // The group has a range of hashes, which ends with this one.
   bool supports_batches = false;  // The cluster version is 3 or more.
   bool supports_moves = false;    // It is 4 or more.
+  // Changes when a node first replies to this client under another epoch of the map. If two calls give one value, no
+  // restore of the site lies between the requests that started after the first and completed before the second.
+  uint32_t reply_epoch_count = 0;
 };
 
 // A put of unknown size with bounded memory. Make one call at a time. Destruction before Finish abandons the put.

@@ -21,7 +21,7 @@
 
 **Cost.** At most one more lookup for each bucket, thread and new term. Not timed.
 
-**What remains,** by reading. A read can give `NoSuchKey` instead of `NoSuchBucket` for 10 s. The records of a put that got `InternalError` stay.
+**What remains,** by reading. [Reads needed a further fix](gateway-denies-restored-objects.md), which replaced the terms by epochs. The records of a put that got `InternalError` stay.
 Within those 10 s, an unversioned put can pass the fence of an enabling after the restore, if the enabling gateway's clock is behind the undone raise, or the restore has undone a `declare-lost` too. A policy is cached for 4 s, as after any change.
 
 **Tests.** `RecordRollbackTest.EnablingAfterARestore*`, `tests/s3/test_gateway_through_rollback.py`.

@@ -131,7 +131,8 @@ class ClientCoreImpl final : public ClientCore {
                        .lineage = map.groups[group].lineage,
                        .last_hash = (uint64_t{GetGroupRange(map, group).last} << 32) | UINT32_MAX,
                        .supports_batches = map.HasVersion(ClusterVersion::kUpgradedClients),
-                       .supports_moves = map.HasVersion(ClusterVersion::kServersAfter030)});
+                       .supports_moves = map.HasVersion(ClusterVersion::kServersAfter030),
+                       .reply_epoch_count = context_->map_cache.GetReplyEpochCount()});
     });
   }
 

@@ -115,7 +115,12 @@ void SliceFollower::HandleReply(NodeId node, FeedPollReply&& reply) {
     ConfirmGroup(index);
     if (summaries_[index].is_plain) continue;
     const FeedStatus& status = GetStatus(node, index);
-    if (IsLineageAbandoned(groups_[index].cursor.lineage, status, map_, map_cache_)) ResetCursor(index, status.lineage);
+    const auto refutes_cursor = [&](NodeId other) { return IsCursorRefuted(index, {node, other}); };
+    // ConfirmGroup checks only the pairs that the cursor covers, and an incomplete one covers none.
+    if (IsLineageAbandoned(groups_[index].cursor.lineage, status, map_, map_cache_) ||
+        std::ranges::any_of(groups_[index].nodes, refutes_cursor)) {
+      ResetCursor(index, status.lineage);
+    }
     if (!AwaitsPush(node, index)) RequestPage(node, index);
   }
 }
@@ -222,7 +227,7 @@ void SliceFollower::ConfirmGroup(GroupIndex index) {
     round = pair_round;
     best_pair = pair;
   }
-  if (round <= group_rounds_[index] || (!summary.is_plain && !RecordTails(index, best_pair, round))) return;
+  if (round <= group_rounds_[index] || (!summary.is_plain && !RecordTails(index, best_pair))) return;
   group_rounds_[index] = round;
   if (omitted_count_ == 0 || !is_omitted_[index]) return;
   is_omitted_[index] = false;
@@ -230,11 +235,20 @@ void SliceFollower::ConfirmGroup(GroupIndex index) {
   blocking_group_ = std::min(blocking_group_, index);
 }
 
-bool SliceFollower::RecordTails(GroupIndex index, Pair pair, Round round) {
+bool SliceFollower::IsCursorRefuted(GroupIndex index, Pair pair) const {
+  const GroupState& group = groups_[index];
+  const FeedStatus& first = GetStatus(pair.first, index);
+  const FeedStatus& second = GetStatus(pair.second, index);
+  return std::min(node_rounds_[pair.first], node_rounds_[pair.second]) > group.source_round &&
+         IsFeedPair(nodes_[pair.first].watch.member(), first, nodes_[pair.second].watch.member(), second) &&
+         IsRefutedByPair(group.cursor, group.cursor.source.index, first, second);
+}
+
+bool SliceFollower::RecordTails(GroupIndex index, Pair pair) {
   const FeedCursor& cursor = groups_[index].cursor;
   const FeedStatus& first = GetStatus(pair.first, index);
   const FeedStatus& second = GetStatus(pair.second, index);
-  if (IsRefutedByPair(cursor, round > groups_[index].source_round ? cursor.source.index : 0, first, second)) {
+  if (IsCursorRefuted(index, pair)) {
     ResetCursor(index, first.lineage);
     return false;
   }

@@ -104,8 +104,10 @@ class SliceFollower {
   void ResetCursor(GroupIndex index, Epoch lineage);
   void UpdateSummary(GroupIndex index);
   void ConfirmGroup(GroupIndex index);
+  // Rule F7. False unless the nodes form a pair, and have answered polls that were sent after `cursor.source` advanced.
+  bool IsCursorRefuted(GroupIndex index, Pair pair) const;
   // Returns false if the pair shows that the cursor must be reset.
-  bool RecordTails(GroupIndex index, Pair pair, Round round);
+  bool RecordTails(GroupIndex index, Pair pair);
 
   bool NeedsPage(NodeId node, GroupIndex index) const;
   bool IsUrgent(NodeId node, GroupIndex index) const;

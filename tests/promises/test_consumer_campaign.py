@@ -161,7 +161,6 @@ class Campaign:
         self.has_loss = True
         self.exact_keys.clear()
         self.source.wait_until_clean()
-        self.restart_gateway()  # Its cache may have a bucket that the source has lost.
         self.create_buckets()
 
     def destroy_voters(self):
@@ -178,7 +177,6 @@ class Campaign:
     def save_or_restore_site(self):
         if self.has_snapshot:
             with self.record_loss():
-                self.gateway.close()  # docs/s3-storage.md requires that for a restore of under 10 s.
                 restore_site(self.source)
         else:
             save_site(self.source)

@@ -5,7 +5,7 @@ import pytest
 from cluster.bulk_client import make_keys
 from cluster.change_streams import follow_changes
 from cluster.harness import wait_until
-from cluster.index_servers import assert_contents, put_keys, wait_until_current
+from cluster.index_servers import assert_contents, put_keys, read_metric, wait_until_current
 from promises.faults import apply_faults, apply_monitor_faults, copy_etcd_directories
 from promises.test_index_after_loss import read_change_kinds, remove_map_backups
 
@@ -81,6 +81,33 @@ def test_restore_of_a_group_that_declare_lost_had_emptied(cluster):
     wait_until_current(cluster)
     assert_contents(cluster, NEW_KEYS)
     assert "loss" in read_change_kinds(cluster)
+
+
+@pytest.mark.long
+def test_interrupted_copy_ends_after_a_restore_to_a_lower_term(cluster):
+    """No page contradicts the cursor, since the restored log has both a lower term and a lower index."""
+    put_keys(cluster, OLD_KEYS)
+    save_site(cluster)
+    cluster.apply_fault("stop", "index:0")
+    raise_term_above(cluster, cluster.run_json("status")["epoch"])
+    abandoned_epoch = cluster.run_json("status")["epoch"]
+    raise_term_above(cluster, abandoned_epoch)
+    copied_keys = make_keys(10_000, 8, b"l")
+    put_keys(cluster, copied_keys)
+    for node in NODES:
+        cluster.apply_fault("slow-network", f"node:{node}", network_delay_ms=200)
+    cluster.apply_fault("restart", "index:0")
+    wait_until(lambda: read_metric(cluster, 0, "records_total") > 1000, "the index server copies a page")
+    wait_until(lambda: read_metric(cluster, 0, "backlog_bytes") == 0, "the index server stores its cursor")
+    assert read_metric(cluster, 0, "records_total") < len(copied_keys) / 2
+    cluster.apply_fault("kill", "index:0")
+    apply_faults(cluster, "heal", *NODES)
+    restore_site(cluster)
+    while cluster.run_json("status")["epoch"] >= abandoned_epoch:
+        restore_site(cluster)
+    cluster.apply_fault("restart", "index:0")
+    wait_until_current(cluster)
+    assert_contents(cluster, OLD_KEYS)
 
 
 @pytest.mark.parametrize("declares_loss", [False, True])

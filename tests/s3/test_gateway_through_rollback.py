@@ -10,7 +10,6 @@ from botocore.exceptions import ClientError
 from cluster import restores
 from cluster.deployment import Deployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.processes import pause_process
 from promises.faults import apply_faults
 from s3.endpoint import Endpoint, get_outcome, run_gateway
@@ -83,19 +82,23 @@ def test_enabling_outlives_a_rollback_before_its_markers(start_cluster):
     assert read_states() == {"Enabled"}
 
 
-@pytest.mark.long
-@mark_known_issue("a read of an absent key trusts the cached bucket", is_certain=False)
-def test_get_names_the_bucket_that_a_restore_has_undone():
+@pytest.mark.parametrize("has_earlier_bucket", [False, True])
+def test_get_reads_the_bucket_that_a_restore_has_left(has_earlier_bucket):
     with Deployment() as deployment:
         restores.start_three_nodes(deployment, group_count=2)
         deployment.create_s3_key()
         backup_directory = deployment.directory / "backup"
         with run_gateway(deployment) as (endpoint, _):
             s3 = endpoint.create_client()
+            if has_earlier_bucket:
+                s3.create_bucket(Bucket="clips")
+                s3.put_object(Bucket="clips", Key="clip", Body=b"")
             restart_site(deployment, lambda: copy_site(deployment.directory, backup_directory))
+            if has_earlier_bucket:
+                s3.delete_object(Bucket="clips", Key="clip")
+                s3.delete_bucket(Bucket="clips")
             s3.create_bucket(Bucket="clips")
             s3.put_object(Bucket="clips", Key="lost", Body=b"")
             restart_site(deployment, lambda: copy_site(backup_directory, deployment.directory))
-            outcome = get_outcome(s3.get_object, Bucket="clips", Key="lost")
-            assert outcome in ("NoSuchKey", "NoSuchBucket")
-            assert_promise(outcome == "NoSuchBucket", outcome)
+            outcome = get_outcome(s3.get_object, Bucket="clips", Key="clip")
+            assert outcome == ("OK" if has_earlier_bucket else "NoSuchBucket")

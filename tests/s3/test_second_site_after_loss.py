@@ -180,6 +180,26 @@ def test_objects_with_lost_parts_are_named_and_stop_no_other(start_source, s3, b
     assert set(KEYS[60:]) <= set(read_bucket(s3, bucket))
 
 
+@pytest.mark.parametrize("resolution", ["return", "delete", "rescan"])
+def test_survivor_that_the_source_denies_is_named_and_retried(start_source, s3, bucket, resolution):
+    def format_scan(kind, lines):
+        first, last = (json.dumps({"change": name, "first_hash": 0, "last_hash": 2**32 - 1}).encode() + b"\n"
+                       for name in (kind, "rescan-end"))
+        return first + lines + last
+
+    _, client, pipeline = start_source()
+    put_objects(client, ["key"], b"survivor")
+    lines = format_scan("loss", pipeline.read_changes())
+    client.delete_object(Bucket=BUCKET, Key="key")
+    result = pipeline.handle_changes(lines)
+    assert (result.returncode, parse_reported_keys(result.stderr)) == (1, {"key"})
+    if resolution == "return":
+        put_objects(client, ["key"], b"survivor")
+    later_lines = {"return": b"", "delete": pipeline.read_changes(), "rescan": format_scan("rescan", b"")}
+    assert pipeline.handle_changes(later_lines[resolution]).returncode == 0
+    assert read_bucket(s3, bucket) == ({"key": b"survivor"} if resolution == "return" else {})
+
+
 def test_failed_object_is_retried_after_its_cursor_is_saved(start_source, s3, bucket):
     _, client, pipeline = start_source()
     put_objects(client, ["key"], b"value")

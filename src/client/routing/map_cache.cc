@@ -180,6 +180,10 @@ void MapCache::LearnRow(GroupId group, const GroupRow& row) {
 }
 
 void MapCache::LearnEpoch(NodeId node, Epoch epoch) {
+  if (!Contains(reply_epochs_, epoch)) {
+    reply_epochs_.push_front(epoch);
+    ++reply_epoch_count_;
+  }
   if (epoch <= map_.epoch || (fetch_node_ != kNoNode && clock_.now < fetch_expiry_time_)) return;
   fetch_node_ = node;
   fetch_expiry_time_ = clock_.now + options_.map_refresh_interval;

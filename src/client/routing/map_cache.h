@@ -49,6 +49,8 @@ class MapCache {
   void LearnRow(GroupId group, const GroupRow& row);
   // Records that `node` has the map of `epoch`, and fetches it if it is newer.
   void LearnEpoch(NodeId node, Epoch epoch);
+  // Counts the calls of LearnEpoch with an epoch that no recent call had. A restored site uses no epoch again.
+  uint32_t GetReplyEpochCount() const { return reply_epoch_count_; }
 
   // For stuck requests: asks some node, and every few times a monitor, for a newer map. Rate-limited.
   void RequestRefresh();
@@ -101,6 +103,8 @@ class MapCache {
   std::optional<PeerId> asked_monitor_;  // The one that RequestRefresh asked last.
   NodeId fetch_node_ = kNoNode;          // The node that was last asked for a delta, until it answers.
   boost::circular_buffer<Epoch> denied_epochs_{16};
+  boost::circular_buffer<Epoch> reply_epochs_{16};  // Newest first.
+  uint32_t reply_epoch_count_ = 0;
   Epoch doubted_epoch_ = 0;  // The next request to a monitor also asks about it.
   TimePoint fetch_expiry_time_ = TimePoint::min();
   TimePoint next_refresh_time_ = TimePoint::min();

@@ -14,7 +14,6 @@ constexpr Duration kMinReadInterval = 1ms;
 // No guarantee depends on this. It bounds the harm of a bucket that ends without a fence, as when all its records are
 // lost.
 constexpr Duration kMaxCacheAge = 10s;
-constexpr size_t kMaxTermCount = 65'536;
 // Gateways serve from cluster version 3, which refuses those of release 0.2.0. Their last writes, which ignore fences,
 // are applied or dropped long before this time has passed.
 constexpr Duration kMaxUnfencedWriteDelay = 5min;
@@ -23,6 +22,11 @@ constexpr std::array kBucketRecordPrefixes = {kBucketPrefix, kBucketCopyPrefix};
 constexpr Duration kOptionalStepTimeout = 500ms;
 // How long a write waits for Versioning::kEnabling to end. No guarantee depends on this.
 constexpr Duration kMaxEnablingWait = 10s;
+
+// Whether `later` continues the history of `bucket`.
+bool IsSameBucket(const Bucket& bucket, const Bucket& later) {
+  return later.id == bucket.id && (later.IsVersioned() || !bucket.IsVersioned());
+}
 
 }  // namespace
 
@@ -205,12 +209,15 @@ Task<> BucketCatalog::ServeWaiters(std::string name, Entry& entry) {
     first_lookup_time_ = std::min(first_lookup_time_, start.now);
     std::exception_ptr exception;
     try {
+      const uint32_t reply_epoch_count = co_await ReadReplyEpochCount();
       const KnownFence known_fence = co_await fences_.ConfirmKnown(name);
       entry.bucket = co_await records_.Lookup(name, entry.lookup_state);
       entry.read_time = start.now;
-      if (entry.bucket)
+      if (entry.bucket) {
         entry.bucket->known_fence =
             KASKADE_PLANTED_BUG("s3_fence_is_read_after_bucket") ? fences_.GetKnown(name) : known_fence;
+        entry.bucket->reply_epoch_count = reply_epoch_count;
+      }
     } catch (...) {
       exception = std::current_exception();
     }
@@ -251,7 +258,9 @@ Task<Bucket> BucketCatalog::GetCurrentForObject(const ObjectName& name) {
   const uint64_t hash = GetKeyHash(bucket.GetObjectKey(name.key));
   const FenceValue fence = co_await fences_.ReadFence(name.bucket, hash);
   const bool may_have_lost_fence = co_await MayHaveLostFence(bucket, hash);
-  if (fence <= bucket.known_fence.value && !may_have_lost_fence) co_return bucket;
+  const uint32_t reply_epoch_count = co_await ReadReplyEpochCount();
+  if (fence <= bucket.known_fence.value && !may_have_lost_fence && reply_epoch_count == bucket.reply_epoch_count)
+    co_return bucket;
   bucket = co_await GetCurrent(name.bucket);
   bucket.known_fence.value = std::max(bucket.known_fence.value, fence);
   co_return bucket;
@@ -260,6 +269,11 @@ Task<Bucket> BucketCatalog::GetCurrentForObject(const ObjectName& name) {
 Task<bool> BucketCatalog::MayHaveLostFence(const Bucket& bucket, uint64_t hash) {
   const uint64_t lineage = co_await fences_.ReadLineage(hash);
   co_return lineage > bucket.known_fence.lineage;
+}
+
+Task<uint32_t> BucketCatalog::ReadReplyEpochCount() {
+  const KeyLocation location = co_await storage_.Locate(MakeRoutedKey({}, 0));
+  co_return location.reply_epoch_count;
 }
 
 Task<bool> BucketCatalog::Exists(const BucketIdentity& bucket) {
@@ -290,25 +304,15 @@ Task<bool> BucketCatalog::ConfirmObject(const Bucket& bucket, uint64_t hash, boo
   co_return retained.has_value();
 }
 
-// No term outlasts a restore of the site, and none is used again. So no restore lies between a write and a read of the
-// bucket that began after this gateway had seen the write's term.
-Task<> BucketCatalog::ConfirmHistory(const Bucket& bucket, uint64_t term) {
-  const auto is_same = [&](const std::optional<Bucket>& other) {
-    return other && other->id == bucket.id && (other->IsVersioned() || !bucket.IsVersioned());
-  };
-  const TimePoint now = storage_.GetExecutor().ReadClock().now;
-  if (term_observation_times_.size() >= kMaxTermCount) term_observation_times_.clear();
-  const TimePoint min_read_time = term_observation_times_.try_emplace(term, now).first->second;
-  const auto entry = entries_.find(bucket.name);
-  if (entry != entries_.end() && entry->second.read_time >= min_read_time && is_same(entry->second.bucket)) co_return;
-  try {
-    const std::optional<Bucket> current = co_await Find(bucket.name);
-    if (is_same(current)) co_return;
-    const bool is_deleted = co_await records_.IsDeleted(bucket);
-    if (!is_deleted) throw S3Error(kInternalError, "The bucket '{}' has returned to an earlier state.", bucket.name);
-  } catch (const S3Error& error) {
-    throw S3Error(kInternalError, "The write may have taken effect: {}", error.what());
-  }
+Task<> BucketCatalog::ConfirmHistory(const Bucket& bucket) {
+  const uint32_t reply_epoch_count = co_await ReadReplyEpochCount();
+  if (reply_epoch_count == bucket.reply_epoch_count) co_return;
+  const Bucket* cached = FindCached(bucket.name);
+  if (cached != nullptr && cached->reply_epoch_count == reply_epoch_count && IsSameBucket(bucket, *cached)) co_return;
+  const std::optional<Bucket> current = co_await Find(bucket.name);
+  if (current && IsSameBucket(bucket, *current)) co_return;
+  const bool is_deleted = co_await records_.IsDeleted(bucket);
+  if (!is_deleted) throw S3Error(kInternalError, "The bucket '{}' has returned to an earlier state.", bucket.name);
 }
 
 Task<std::optional<WriteResult>> BucketCatalog::WriteBehindFence(Bucket bucket, WriteKind kind, std::string native_key,
@@ -333,10 +337,13 @@ Task<std::optional<WriteResult>> BucketCatalog::WriteBehindFence(Bucket bucket, 
     Batch fenced_batch = batch;
     fenced_batch.conditions.insert(fenced_batch.conditions.begin(), guards.begin(), guards.end());
     WriteResult result = co_await write(std::move(fenced_batch));
-    if (result.version) co_await ConfirmHistory(bucket, result.version->term);
-    if (!result.failed_condition) co_return result;
-    if (*result.failed_condition >= guards.size()) {
-      *result.failed_condition -= guards.size();
+    if (result.failed_condition.value_or(guards.size()) >= guards.size()) {
+      try {
+        co_await ConfirmHistory(bucket);
+      } catch (const S3Error& error) {
+        throw S3Error(kInternalError, "The write may have taken effect: {}", error.what());
+      }
+      if (result.failed_condition) *result.failed_condition -= guards.size();
       co_return result;
     }
     if (result.failed_condition == 0) KASKADE_COVER("s3_write_meets_a_fence");

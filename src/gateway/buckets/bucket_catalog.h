@@ -61,6 +61,9 @@ class BucketCatalog {
   // that group has lost data, and maybe its fence, since `bucket` was read. The other exception is an object that
   // `may_be_legacy`, which release 0.2.0 may just have written without a fence.
   Task<bool> ConfirmObject(const Bucket& bucket, uint64_t hash, bool may_be_legacy);
+  // Call after a write in `bucket`, or a read that has found no record. Throws InternalError if a restore of the site
+  // has undone the bucket or its versioning. Sends requests only if a new epoch has followed the bucket's lookup.
+  Task<> ConfirmHistory(const Bucket& bucket);
 
   // Calls `write`, which writes `native_key`, with `batch` and further conditions, and again if only those have failed.
   // Returns the result, for which the bucket existed, or nothing if the write has no effect because the bucket was
@@ -88,8 +91,7 @@ class BucketCatalog {
   // Returns null unless the cache has a recent record that was not flagged.
   const Bucket* FindCached(const std::string& name);
   Task<bool> MayHaveLostFence(const Bucket& bucket, uint64_t hash);
-  // Throws InternalError if a restore of the site has undone `bucket` before a write with `term`.
-  Task<> ConfirmHistory(const Bucket& bucket, uint64_t term);
+  Task<uint32_t> ReadReplyEpochCount();
   Task<bool> HasObjects(const BucketIdentity& bucket);
   Task<> RemoveDeletedBucket(BucketIdentity bucket);
 
@@ -99,7 +101,6 @@ class BucketCatalog {
   BucketFences rule_fences_{storage_, kRuleFenceNamePrefix};
   TimePoint first_lookup_time_ = kNever;
   std::map<std::string, Entry> entries_;
-  std::map<uint64_t, TimePoint> term_observation_times_;  // By term: when a write's result first had it.
 };
 
 [[noreturn]] void ThrowNoSuchBucket(std::string_view name);

@@ -23,6 +23,7 @@ struct Bucket : BucketIdentity {
   bool is_suspect = false;  // It was read from a copy whose revocation may have been lost.
   KnownFence known_fence;   // Set by BucketCatalog. It admits writes only unless the record is flagged.
   Versioning versioning = Versioning::kOff;
+  uint32_t reply_epoch_count = 0;  // Set by BucketCatalog: KeyLocation's, before the lookup.
 };
 
 // The native objects of a bucket (journal/s3-bucket-copies.md). Not thread-safe. Throws S3Error.

@@ -50,6 +50,16 @@ class RecordRollbackTest : public testing::TestWithParam<uint64_t> {
 
   void EnableVersioning() { client_.Run(cluster_.first.buckets.EnableVersioning("bucket")); }
 
+  // The second gateway then has a bucket in its cache that has replaced the one of the backup.
+  void RestoreSiteAfterRecreation() {
+    SaveBackup();
+    client_.Run(cluster_.first.Delete());
+    client_.Run(cluster_.first.buckets.Delete("bucket"));
+    client_.Run(cluster_.first.buckets.Create("bucket", ""));
+    ASSERT_EQ(client_.Run(cluster_.second.Put("lost")), kOk);
+    client_.RestoreSite(backup_);
+  }
+
   TestCluster cluster_{GetParam()};
   FakeClient& client_ = cluster_.client;
   const BucketIdentity bucket_ = client_.Run(cluster_.first.buckets.GetCurrent("bucket"));
@@ -181,6 +191,34 @@ TEST_P(RecordRollbackTest, EnablingAfterARestoreOfTheSiteOutdatesACachedBucket) 
   client_.Run(cluster_.third.buckets.EnableVersioning("bucket"));
   ASSERT_EQ(client_.Run(cluster_.second.Put("new")), kOk);
   EXPECT_THAT(cluster_.GetKeys(kVersionPrefix), testing::SizeIs(2));
+}
+
+TEST_P(RecordRollbackTest, GetFindsTheObjectOfARestoredBucket) {
+  ASSERT_EQ(client_.Run(cluster_.first.Put("restored")), kOk);
+  RestoreSiteAfterRecreation();
+  EXPECT_EQ(client_.Run(cluster_.second.Get()), "restored");
+}
+
+TEST_P(RecordRollbackTest, DeleteIsNotAcknowledgedInABucketThatARestoreHasUndone) {
+  ASSERT_EQ(client_.Run(cluster_.first.Put("restored")), kOk);
+  RestoreSiteAfterRecreation();
+  EXPECT_EQ(client_.Run(TestGateway::GetOutcome(cluster_.second.Delete())), "InternalError");
+  client_.Run(cluster_.second.Delete());
+  EXPECT_EQ(client_.Run(cluster_.third.Get()), "NoSuchKey");
+}
+
+TEST_P(RecordRollbackTest, ConditionIsNotRefusedInABucketThatARestoreHasUndone) {
+  ASSERT_EQ(client_.Run(cluster_.first.Put("restored")), kOk);
+  RestoreSiteAfterRecreation();
+  const WriteCondition condition{.if_match = "*"};
+  EXPECT_EQ(client_.Run(cluster_.second.Put("new", condition)), "InternalError");
+  EXPECT_EQ(client_.Run(cluster_.second.Put("new", condition)), kOk);
+}
+
+TEST_P(RecordRollbackTest, UploadOfARestoredBucketIsNotDenied) {
+  const std::string upload_id = client_.Run(cluster_.first.PrepareUpload());
+  RestoreSiteAfterRecreation();
+  EXPECT_EQ(client_.Run(cluster_.second.Complete(upload_id)), kOk);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RecordRollbackTest, testing::Range<uint64_t>(0, 18));

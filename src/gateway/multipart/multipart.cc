@@ -114,6 +114,7 @@ Task<> MultipartStore::CheckStillOpen(const OpenUpload& upload) {
 Task<std::optional<CompletedObject>> MultipartStore::FindResult(const UploadTarget& target) {
   if (target.legacy_result) co_return CompletedObject{*target.legacy_result};
   const std::optional<ObjectInfo> info = co_await storage_.Head(target.keys.GetResultKey());
+  if (!info) co_await buckets_.ConfirmHistory(target.bucket);
   if (!info || IsResultOfOtherKey(*info, target.bucket.GetObjectKey(target.object_key))) co_return std::nullopt;
   const bool exists =
       co_await buckets_.ConfirmObject(target.bucket, target.keys.hash, legacy::IsUploadId(target.keys.id));

@@ -53,6 +53,7 @@ Task<std::optional<StoredObject>> CheckCondition(Storage& storage, BucketCatalog
       condition.copied_version != std::pair(bucket.GetObjectKey(key), current ? current->version : Version())) {
     ThrowConcurrentWrite();
   }
+  if (!current && condition.if_match) co_await buckets.ConfirmHistory(bucket);
   condition.Check(current);
   co_return current;
 }
@@ -172,6 +173,7 @@ Task<DeleteResult> DeleteNamedVersion(Storage& storage, BucketCatalog& buckets, 
     condition.Check(version ? std::optional(StoredObject::Decode(*version)) : std::nullopt);
   };
   const bool is_delete_marker = co_await DeleteVersion(storage, keys, name.version_id.value(), check);
+  co_await buckets.ConfirmHistory(bucket);
   co_return DeleteResult{name.version_id, is_delete_marker};
 }
 

@@ -55,8 +55,12 @@ ClusterModel::ClusterModel(Environment& environment)
 KeyLocation ClusterModel::Locate(const std::string& key) const {
   KASKADE_CHECK(!key.empty() && key.size() <= kMaxKeySize);
   const uint32_t group = GetGroupOfHash(GetKeyHash(key));
-  return {group, groups[group].lineage, (uint64_t{groups[group].range.last} << 32) | UINT32_MAX, true,
-          environment_.scenario.supports_moves};
+  return {group,
+          groups[group].lineage,
+          (uint64_t{groups[group].range.last} << 32) | UINT32_MAX,
+          true,
+          environment_.scenario.supports_moves,
+          static_cast<uint32_t>(last_term_)};
 }
 
 uint32_t ClusterModel::GetGroupOfHash(uint64_t hash) const { return leaves_.lower_bound(hash >> 32)->second; }

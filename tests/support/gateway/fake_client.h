@@ -72,6 +72,11 @@ class FakeClient final : public Client, public Executor, public FeedSource {
     lineages_[GetKeyHash(key)] = ++term_;
   }
 
+  void RestoreSite(NativeObjects backup) {
+    objects = std::move(backup);
+    ++reply_epoch_count_;
+  }
+
   std::string GenerateRandomHex(size_t byte_count) override {
     std::string bytes(byte_count, '\0');
     for (char& byte : bytes) byte = static_cast<char>(random_());
@@ -130,7 +135,8 @@ class FakeClient final : public Client, public Executor, public FeedSource {
 
   void Locate(std::string key, Callback<Result<KeyLocation>> done) override {
     AddStep([=, this] {
-      done(KeyLocation{0, lineages_[GetKeyHash(key)], *last_hashes.lower_bound(GetKeyHash(key)), true, true});
+      done(KeyLocation{0, lineages_[GetKeyHash(key)], *last_hashes.lower_bound(GetKeyHash(key)), true, true,
+                       reply_epoch_count_});
     });
   }
 
@@ -265,6 +271,7 @@ class FakeClient final : public Client, public Executor, public FeedSource {
   std::mt19937_64 random_;
   std::map<uint64_t, uint64_t> lineages_;  // By the hash of a key.
   uint64_t term_ = 1;
+  uint32_t reply_epoch_count_ = 0;
   std::multimap<uint64_t, std::function<void()>> steps_;
   uint64_t time_ = 0;
   uint64_t last_index_ = 0;
