@@ -161,6 +161,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Fair queueing by access key](s3-fair-queue.md)
 - [Garbage records in place of a sweep](s3-garbage-records.md)
 - [The gateway's memory budget](s3-memory.md)
+- [Why a gateway turned a lag of 12 ms into 528](gateway-heap.md)
 - [Multipart uploads on compare-and-swap](s3-multipart.md)
 - [What operators see of nodes and of each other](node-observability.md)
 - [Readiness, the access log and `locate`](s3-operation.md)

@@ -32,7 +32,7 @@ waiting for something else. It is cancelled then, if its class is over half full
 - Every connection had a buffer of 32 KiB, and reserved 64. With 400 MB of free address space, 1,000 slow readers used up the
   connections' share, and a probe was dropped. A connection now starts with 8 KiB, and grows for a long header.
 - A third of `RLIMIT_AS` is too much, since 16 stacks alone map 128 MiB. The budget counts from what was mapped at the start. Hashing threads
-  start later, and get small stacks. jemalloc runs without `retain`, which maps ahead in growing steps.
+  start later, and get small stacks. jemalloc runs without `retain`, which maps ahead in growing steps. That now holds [only under such a limit](gateway-heap.md).
 - I reserved for a download only once its range was known, after the check of the bucket. A burst of GETs held its first chunks uncounted
   until then. And the client library sized its read-ahead once, at the start. With 400 MB of free address space and 1,000 slow readers, the
   gateway reached 416 MB and lived only because a failed buffer merely closes a connection to a node. With both fixed it reaches 215 MB.

@@ -1,14 +1,16 @@
 """A gateway's memory budget, and its limits of address space and descriptors."""
 
 import contextlib
+import os
 import resource
 import socket
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from cluster.harness import wait_until
+from cluster.harness import TESTED_BINARY, wait_until
 from s3.endpoint import MIB, format_header, generate_bytes, run_gateway_with_metrics
 
 CLIP = generate_bytes(12 * MIB)
@@ -97,6 +99,15 @@ def test_slow_readers_do_not_exhaust_the_address_space(s3_cluster, targets):
         assert endpoint.send_signed("GET", thumbnail, {}) == (200, THUMBNAIL)
         connections.close()
         assert endpoint.send_signed("GET", clip, {}) == (200, CLIP)
+
+
+@pytest.mark.parametrize("limit, expected", [("unlimited", "true"), (1024 * MIB, "false")])
+def test_heap_is_retained_unless_the_address_space_is_limited(limit, expected):
+    """Without `retain` all threads wait for the mapping of each slab, so a burst of connections stalls a gateway."""
+    command = ["prlimit", f"--as={limit}", TESTED_BINARY, "gateway", "--help"]
+    environment = os.environ | {"MALLOC_CONF": "stats_print:true"}
+    result = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert f"opt.retain: {expected}" in result.stderr
 
 
 def test_connections_leave_descriptors_for_the_nodes(s3_cluster, targets):

@@ -6,18 +6,27 @@
 
 #include "base/config/config.h"
 #include "base/log.h"
+#include "base/memory_limit.h"
 #include "cli/command.h"
 #include "gateway/auth/credentials.h"
 #include "gateway/gateway.h"
 
-// Options of jemalloc. Payloads move between threads, and each arena keeps freed ones. Retained address space would
-// count toward RLIMIT_AS.
+// Options of jemalloc. Payloads move between threads, and each arena keeps freed ones.
 extern "C" {
-const char* malloc_conf = "narenas:4,retain:false";
+const char* malloc_conf = "narenas:4";
 }
 
 namespace kaskade {
 namespace {
+
+// Without `retain`, jemalloc maps and unmaps each slab by itself, and all threads wait for each of those calls
+// (journal/gateway-heap.md). With it, each arena keeps the address space of its peak, which a limit may not allow.
+void ChooseAllocatorOptions() {
+  if (GetAddressSpaceLimit() != SIZE_MAX) malloc_conf = "narenas:4,retain:false";
+}
+
+// jemalloc reads its options at the first allocation, which the initializer of a shared library makes.
+[[gnu::section(".preinit_array"), gnu::used]] void (*const kPreinitHook)() = ChooseAllocatorOptions;
 
 Result<std::string> GetCredentialsPath(const CommandLine& command_line, const std::string& option) {
   if (!option.empty()) return option;
