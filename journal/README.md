@@ -10,6 +10,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Replacing a primary without the monitors](takeover.md)
 - [When a takeover starts](takeover-trigger.md)
 - [Takeovers on noisy hosts](noisy-hosts.md)
+- [Making a false takeover cheap for the map](false-takeovers.md)
 - [The seven remaining stalls](remaining-stalls.md)
 - [The range of ballots](ballot-range.md)
 - [One rule for modification times](group-clock.md)

@@ -76,9 +76,11 @@ struct MonitorOptions {
   // Rule T. Without takeovers the monitor replaces every failed primary at once. Turn them off only to measure what
   // they gain (journal/takeover.md).
   bool uses_takeovers = true;
-  Duration ratification_delay =
-      1s;  // The winner of a ballot is appointed after this time, so that it peers twice apart.
+  // The winner of a ballot is appointed after this time at the earliest, so that it peers twice apart.
+  Duration ratification_delay = 1s;
   size_t ratifications_per_epoch = 128;
+  // The appointments that only a false takeover calls for share one epoch in this time (journal/false-takeovers.md).
+  Duration routine_appointment_interval = 2s;
   // Hosts are noisy for minutes, and each early return costs a stall and an epoch (journal/noisy-hosts.md).
   Duration displacement_probation = 60s;  // Before a node that lost a ballot leads again; doubles with each repetition.
 

@@ -15,8 +15,15 @@ constexpr Duration kMinDisplacementGap = 1s;
 constexpr Duration kRecoveryRateWindow = 20s;
 // A node repeats its status every 5 s. A new primary is appointed within 2 s, and postpones its status by under 1 s.
 constexpr Duration kMaxReportDelay = 8s;
+// A paused voter follows its new primary within about a second, and a failed one is marked down by then. The report
+// may be postponed by as long again.
+constexpr Duration kMaxTermChangeTime = 3s;
 
 bool IsServing(GroupState state) { return state == GroupState::kDegraded || state == GroupState::kClean; }
+
+bool IsOfEarlierTerm(const GroupHealth& health, const GroupRow& row) {
+  return RoundDownToEpoch(health.row_version) < row.term.value();
+}
 
 }  // namespace
 
@@ -31,22 +38,8 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
   std::vector<NodeId> displaced_nodes;
   for (const GroupHealth& health : status.groups) {
     if (!groups_.contains(health.group) || IsReordered(health)) continue;
-    if (const GroupReport& old = groups_.at(health.group);
-        old.reporter == node && health.missing_count < old.health.missing_count) {
-      AddRecoveredObjects(old.health.missing_count - health.missing_count, old.time);
-    }
-    GroupReport& report = groups_.at(health.group);
-    const bool is_new_ballot =
-        GetBallot(health.row_version) != 0 && (GetBallot(report.health.row_version) == 0 || report.reporter != node);
-    const NodeId appointed_node = state_.map.groups[health.group].primary.node;
-    report = {health,
-              node,
-              status.map_epoch,
-              clock_.now,
-              is_new_ballot ? clock_.now : report.ballot_time,
-              IsServing(health.state) ? clock_.now : report.serving_time};
-    if (is_new_ballot && appointed_node != node && FindHealth(health.group) != nullptr)
-      displaced_nodes.push_back(appointed_node);
+    if (const NodeId loser = ReplaceReport(node, status.map_epoch, health); loser != kNoNode)
+      displaced_nodes.push_back(loser);
   }
   // A condition lasts until the status that ends it.
   if (status.slow || previous.slow) observation.slow_time = clock_.now;
@@ -58,6 +51,47 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
   observation.quarantined_count = std::exchange(observation.next_quarantined_count, 0);
   observation.is_silent = false;
   for (const NodeId displaced_node : displaced_nodes) RecordDisplacement(EditObservation(displaced_node));
+}
+
+NodeId ReportTable::ReplaceReport(NodeId node, Epoch map_epoch, const GroupHealth& health) {
+  GroupReport& report = groups_.at(health.group);
+  const GroupRow& row = state_.map.groups[health.group];
+  if (report.reporter == node && health.missing_count < report.health.missing_count)
+    AddRecoveredObjects(report.health.missing_count - health.missing_count, report.time);
+  const bool is_new_ballot =
+      GetBallot(health.row_version) != 0 && (GetBallot(report.health.row_version) == 0 || report.reporter != node);
+  const NodeId previous_primary = is_new_ballot ? GetActingPrimary(health.group).node : node;
+
+  if (report.end_time != kNever || GetBallot(health.row_version) != GetBallot(report.health.row_version)) {
+    RetainReport(report, row);
+  } else if (report.health.state == GroupState::kClean) {
+    report.past_clean.reset();
+  }
+  report.health = health;
+  report.reporter = node;
+  report.map_epoch = map_epoch;
+  report.time = clock_.now;
+  report.copy_lag = GetObservation(node).next_copy_lag;
+  if (is_new_ballot) report.ballot_time = clock_.now;
+  if (IsServing(health.state)) report.serving_time = clock_.now;
+  report.end_time = IsOfEarlierTerm(health, row) ? std::min(report.end_time, clock_.now) : kNever;
+  return previous_primary != node && FindHealth(health.group) != nullptr ? previous_primary : kNoNode;
+}
+
+// A deposed primary may still report its term. That was the newest only until the statuses of the other voters, which
+// would have reported a later one.
+ReportTable::PastReport ReportTable::MakePastReport(const GroupReport& report, const GroupRow& row) const {
+  PastReport past{report.health.complete_members, report.map_epoch, report.time - report.copy_lag,
+                  std::min(report.end_time, clock_.now)};
+  for (const Member voter : row.voters) {
+    if (IsLive(voter)) past.confirmed_time = std::min(past.confirmed_time, GetObservation(voter.node).status_time);
+  }
+  return past;
+}
+
+void ReportTable::RetainReport(GroupReport& report, const GroupRow& row) const {
+  if (IsServing(report.health.state)) report.past_serving = MakePastReport(report, row);
+  if (report.health.state == GroupState::kClean) report.past_clean = report.past_serving;
 }
 
 // Epochs order only one history of the map, and a higher one may be from a history that was abandoned. Boot counts
@@ -121,14 +155,23 @@ void ReportTable::UpdateGroupSet(const MapDelta& delta) {
   for (const RowChange& change : delta.rows) {
     GroupId known = change.group;
     while (!groups_.contains(known) && !leaves.GetTree().IsRoot(known)) known = leaves.GetTree().GetParent(known);
-    const TimePoint serving_time = groups_[known].serving_time;
-    groups_.try_emplace(change.group, GroupReport{.serving_time = serving_time});
+    GroupReport& ancestor = groups_[known];
+    if (known == change.group) continue;
+    RetainReport(ancestor, change.row);
+    GroupReport report{.serving_time = ancestor.serving_time, .past_serving = ancestor.past_serving};
+    groups_.emplace(change.group, std::move(report));
   }
   erase_if(groups_, [&](const auto& entry) { return !leaves.Contains(entry.first); });
 }
 
 void ReportTable::HandleDelta(const MapDelta& delta) {
   UpdateGroupSet(delta);
+  for (const auto& [group, row] : delta.rows) {
+    GroupReport& report = groups_.at(group);
+    if (report.end_time != kNever || !IsOfEarlierTerm(report.health, row)) continue;
+    report.end_time = clock_.now;
+    RetainReport(report, row);
+  }
   for (const auto& [node, record] : delta.nodes) {
     NodeObservation& observation = EditObservation(node);
     const NodeRecord& old = observation.record;
@@ -198,7 +241,8 @@ const GroupHealth* ReportTable::FindHealth(GroupId group) const {
   const GroupRow& row = state_.map.groups[group];
   const RowVersion version = RemoveBallot(report.health.row_version);
   const bool is_ballot = version != report.health.row_version;
-  if (version.value() < row.term.value() || version > row.version || clock_.now >= report.time + options_.status_expiry)
+  if (IsOfEarlierTerm(report.health, row) || version > row.version ||
+      clock_.now >= report.time + options_.status_expiry)
     return nullptr;
   // The winner of a ballot never resumes after a restart.
   const bool is_from_primary = is_ballot
@@ -225,8 +269,14 @@ bool ReportTable::IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId 
 }
 
 bool ReportTable::HasCompleteCopy(GroupId group, NodeId node) const {
-  return IsUp(node) && IsListed(group, &GroupHealth::complete_members, node) &&
-         GetObservation(node).status.space != SpaceState::kExhausted;
+  const GroupHealth* health = FindHealth(group);
+  return health != nullptr && IsCopyComplete(node, health->complete_members, groups_.at(group).map_epoch);
+}
+
+bool ReportTable::IsCopyComplete(NodeId node, const TargetSet& complete_members, Epoch map_epoch) const {
+  const NodeObservation& observation = GetObservation(node);
+  return IsUp(node) && Contains(complete_members, node) && observation.changed_epoch <= map_epoch &&
+         observation.status.space != SpaceState::kExhausted;
 }
 
 bool ReportTable::MayLackObjects(GroupId group) const {
@@ -254,8 +304,7 @@ bool ReportTable::LacksCompleteVoter(GroupId group) const {
 }
 
 GroupState ReportTable::GetGroupState(GroupId group) const {
-  const ClusterMap& map = state_.map;
-  const GroupRow& row = map.groups[group];
+  const GroupRow& row = state_.map.groups[group];
   const GroupHealth* health = FindHealth(group);
   if (health == nullptr || !IsServing(health->state) || !IsLive(GetActingPrimary(group))) {
     return GroupState::kPeering;
@@ -263,11 +312,36 @@ GroupState ReportTable::GetGroupState(GroupId group) const {
   if (!IsQuorum(CountLiveVoters(row)) || GetObservation(groups_.at(group).reporter).is_silent)
     return GroupState::kPeering;
   const bool is_clean = health->state == GroupState::kClean && RemoveBallot(health->row_version) == row.version &&
-                        row.past_members.empty() && map.AreTargetsLiveVoters(row) &&
-                        std::ranges::all_of(row.targets, [&](NodeId target) {
-                          return map.GetNode(target).in && HasCompleteCopy(group, target);
-                        });
+                        AreTargetsComplete(row, health->complete_members, groups_.at(group).map_epoch);
   return is_clean ? GroupState::kClean : GroupState::kDegraded;
+}
+
+bool ReportTable::AreTargetsComplete(const GroupRow& row, const TargetSet& complete_members, Epoch map_epoch) const {
+  return row.past_members.empty() && state_.map.AreTargetsLiveVoters(row) &&
+         std::ranges::all_of(row.targets, [&](NodeId target) {
+           return state_.map.GetNode(target).in && IsCopyComplete(target, complete_members, map_epoch);
+         });
+}
+
+bool ReportTable::IsRecent(const std::optional<PastReport>& past, const GroupRow& row, Duration max_age) const {
+  if (!past || clock_.now >= past->end_time + kMaxTermChangeTime ||
+      clock_.now - past->confirmed_time > std::min(max_age, options_.status_expiry))
+    return false;
+  return IsQuorum(CountLiveVoters(row)) && std::ranges::all_of(row.voters, [&](Member voter) {
+           const NodeObservation& observation = GetObservation(voter.node);
+           return observation.changed_epoch <= past->map_epoch && !(observation.is_silent && IsLive(voter));
+         });
+}
+
+GroupState ReportTable::GetPresumedState(GroupId group, Duration max_age) const {
+  const GroupState state = GetGroupState(group);
+  if (state == GroupState::kClean || IsStalled(group)) return state;
+  const GroupReport& report = groups_.at(group);
+  const GroupRow& row = state_.map.groups[group];
+  if (IsRecent(report.past_clean, row, max_age) && report.health.missing_count == 0 &&
+      AreTargetsComplete(row, report.past_clean->complete_members, report.past_clean->map_epoch))
+    return GroupState::kClean;
+  return IsRecent(report.past_serving, row, max_age) ? GroupState::kDegraded : state;
 }
 
 bool ReportTable::IsReportPending(GroupId group) const {
@@ -276,10 +350,10 @@ bool ReportTable::IsReportPending(GroupId group) const {
          IsQuorum(CountLiveVoters(state_.map.groups[group]));
 }
 
-GroupCounts ReportTable::CountGroups() const {
+GroupCounts ReportTable::CountGroups(Duration max_age) const {
   GroupCounts counts{.total = state_.map.groups.GetCount()};
   for (const GroupId group : state_.map.groups.GetIds()) {
-    const GroupState state = GetGroupState(group);
+    const GroupState state = GetPresumedState(group, max_age);
     counts.serving += state != GroupState::kPeering ? 1 : 0;
     counts.clean += state == GroupState::kClean ? 1 : 0;
     counts.unreported += state == GroupState::kPeering && IsReportPending(group) ? 1 : 0;

@@ -79,6 +79,8 @@ class ReportTable {
   bool IsDisplaced(NodeId node) const { return clock_.now < GetObservation(node).displacement_end_time; }
   // Whether it has also lost one in a later pause during that probation, or this one followed soon after the last.
   bool IsDisplacedRepeatedly(NodeId node) const;
+  // Whether it has lost one since its last failure or return.
+  bool WasDisplaced(NodeId node) const { return GetObservation(node).displacement_time != TimePoint::min(); }
   Duration GetTimeSinceChange(NodeId node) const { return clock_.now - GetObservation(node).changed_time; }
 
   // Returns null unless the primary has recently reported on `group`, in its current term or in a ballot of it.
@@ -103,20 +105,39 @@ class ReportTable {
   // Whether `group` is not known to serve, but has a live quorum, and served until so recently that the report
   // of its failover may not have arrived.
   bool IsReportPending(GroupId group) const;
-  GroupCounts CountGroups() const;
+  // Like GetGroupState, but for a few seconds after a change of term that changed no member, it returns the state from
+  // before, if reports of all live voters within `max_age` confirmed that. On noisy hosts some group is always in
+  // such a change.
+  GroupState GetPresumedState(GroupId group, Duration max_age = Duration::max()) const;
+  // Counts by GetPresumedState.
+  GroupCounts CountGroups(Duration max_age = Duration::max()) const;
   const UsageTable& GetUsage() const { return usage_; }
   const GroupUsage* FindUsage(GroupId group) const { return usage_.Find(group); }
   // Returns how many missing objects were recently recovered in a second.
   double GetRecoveryRate() const;
 
  private:
+  // What remains of a report after its term.
+  struct PastReport {
+    TargetSet complete_members;
+    Epoch map_epoch = 0;
+    // The report's term was the newest at this time, and its complete copies held all earlier commits.
+    TimePoint confirmed_time;
+    TimePoint end_time;  // When the monitor learned of a newer term.
+  };
+
   struct GroupReport {
     GroupHealth health;
     NodeId reporter = kNoNode;
     Epoch map_epoch = 0;
     TimePoint time;
+    Duration copy_lag{};
     TimePoint ballot_time;
     TimePoint serving_time = TimePoint::min();  // Of the latest report that it, or an ancestor, serves.
+    TimePoint end_time = kNever;                // When the map got a newer term.
+    // The latest reports of these states, if a change of term has ended the state.
+    std::optional<PastReport> past_serving;
+    std::optional<PastReport> past_clean;
   };
 
   struct RecoverySample {
@@ -128,6 +149,16 @@ class ReportTable {
   // Whether `status` was sent before the one in `observation`.
   bool IsReordered(const NodeStatus& status, const NodeObservation& observation) const;
   bool IsReordered(const GroupHealth& health) const;
+  // Returns the node that has lost a ballot by `health`, or kNoNode.
+  NodeId ReplaceReport(NodeId node, Epoch map_epoch, const GroupHealth& health);
+  PastReport MakePastReport(const GroupReport& report, const GroupRow& row) const;
+  // Keeps `report` as the past report of its state.
+  void RetainReport(GroupReport& report, const GroupRow& row) const;
+  // Whether `past` ended recently, and no voter of `row` has failed or returned since it was made.
+  bool IsRecent(const std::optional<PastReport>& past, const GroupRow& row, Duration max_age) const;
+  // These judge the `complete_members` of a report that was made with `map_epoch`.
+  bool IsCopyComplete(NodeId node, const TargetSet& complete_members, Epoch map_epoch) const;
+  bool AreTargetsComplete(const GroupRow& row, const TargetSet& complete_members, Epoch map_epoch) const;
   // Replaces the reports of retired groups by empty ones of their leaves.
   void UpdateGroupSet(const MapDelta& delta);
   size_t CountLiveVoters(const GroupRow& row) const;

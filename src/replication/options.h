@@ -57,7 +57,7 @@ struct GroupOptions {
   // Rule V: what a voter has read for the release of a past member counts until this long after its latest progress.
   Duration verification_lifetime = 1h;
   bool starts_takeovers = true;      // Rule T. Without it, only the monitors replace a primary.
-  Duration takeover_timeout = 50ms;  // A voter that expects a ballot asks the monitors for a term after this time.
+  Duration takeover_timeout = 50ms;  // A voter that expects a ballot repeats its offer after this time.
   // The least distance from one ballot to the next. Tests raise it to reach high ballots in a few takeovers.
   uint64_t ballot_increment = 1;
   // Without monitors, a primary hands its groups over once a sync or a read of its disk has run for this time.

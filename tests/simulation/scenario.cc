@@ -112,6 +112,7 @@ void DrawMonitorOptions(KeyedRandom& random, MonitorOptions& monitor) {
   monitor.join_delay = 100ms;
   monitor.displacement_probation = 100ms;
   ShrinkTimer(random, monitor.ratification_delay, 5ms);
+  monitor.routine_appointment_interval = 2 * monitor.ratification_delay;
   ShrinkLimit(random, monitor.ratifications_per_epoch, 1, 2);
   ShrinkTimer(random, monitor.store_read_interval, 100ms);
 }

@@ -28,19 +28,19 @@ const char* GetStateName(GroupState state) {
 }
 
 // Whether the last payloads of `group` may be on a node that its row omits. An unavailable group reports none missing.
-bool MayNeedFormerMember(const ReportTable& reports, GroupId group) {
-  return reports.GetGroupState(group) == GroupState::kPeering || reports.LacksCompleteVoter(group);
+// In a change of term, it must have been clean by reports that are no older than `oldest_report_age`.
+bool MayNeedFormerMember(const ReportTable& reports, GroupId group, Duration oldest_report_age) {
+  return (reports.GetGroupState(group) == GroupState::kPeering || reports.LacksCompleteVoter(group)) &&
+         reports.GetPresumedState(group, oldest_report_age) != GroupState::kClean;
 }
 
-// Whether `group` counts as unavailable only because a handoff after `confirmed_epoch` is not reported yet. After a
-// voter's failure or return, the new primary may be unable to serve, so only its report tells.
-bool IsInLaterHandoff(const ClusterView& view, GroupId group, std::optional<Epoch> confirmed_epoch) {
-  const GroupRow& row = view.GetMap().groups[group];
-  if (!confirmed_epoch || row.term.value() <= *confirmed_epoch || !view.reports.IsReportPending(group)) return false;
-  return std::ranges::all_of(row.voters, [&](Member voter) {
-    const NodeObservation& observation = view.reports.GetObservation(voter.node);
-    return observation.changed_epoch <= *confirmed_epoch && !(observation.is_silent && view.GetMap().IsLive(voter));
-  });
+// Returns the age of the oldest status on which an answer rests.
+Duration GetOldestReportAge(const ClusterView& view) {
+  Duration age{};
+  for (NodeId node = 0; node < view.GetMap().nodes.size(); ++node) {
+    if (view.reports.IsUp(node)) age = std::max(age, view.reports.GetCopyStateAge(node));
+  }
+  return age;
 }
 
 // A put needs space on the primary and on one other voter.
@@ -159,7 +159,7 @@ std::string ExplainUnavailability(const ClusterView& view, GroupId group, const 
   if (view.reports.IsStalled(group)) {
     return "its primary has committed no write for 5 s; a voter that it needs has a hung or full disk, or is cut off";
   }
-  return fmt::format("its primary, node {}, is peering", row.primary.node);
+  return fmt::format("its primary, node {}, is peering", view.reports.GetActingPrimary(group).node);
 }
 
 std::string ExplainDegradation(const ClusterView& view, GroupId group) {
@@ -269,29 +269,22 @@ ClusterHealth SummarizeHealth(const ClusterView& view, const GroupCounts& counts
                        .is_map_store_ok = AssessMapStore(view).state == MapStoreState::kOk};
   health.handoff_count =
       std::ranges::count_if(map.groups, [](const GroupRow& row) { return row.primary.node != row.targets[0]; });
+  health.oldest_status_age_us = ToMicroseconds(GetOldestReportAge(view));
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
     health.node_count += map.nodes[node].address.empty() ? 0 : 1;
-    if (!view.reports.IsUp(node)) continue;
-    ++health.up_node_count;
-    health.oldest_status_age_us =
-        std::max(health.oldest_status_age_us, ToMicroseconds(view.reports.GetCopyStateAge(node)));
+    health.up_node_count += view.reports.IsUp(node) ? 1 : 0;
   }
   return health;
 }
 
-json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epoch) {
+json DescribeCluster(const ClusterView& view) {
   const ClusterMap& map = view.GetMap();
   const GroupCounts counts = view.reports.CountGroups();
-  ClusterHealth health = SummarizeHealth(view, counts);
+  const ClusterHealth health = SummarizeHealth(view, counts);
   std::vector<GroupId> first_unavailable_groups;
   for (const GroupId group : map.groups.GetIds()) {
-    if (health.serving_group_count == counts.total) break;
-    if (view.reports.GetGroupState(group) != GroupState::kPeering) continue;
-    if (IsInLaterHandoff(view, group, confirmed_epoch)) {
-      ++health.serving_group_count;
-    } else if (first_unavailable_groups.size() < kMaxListedIds) {
-      first_unavailable_groups.push_back(group);
-    }
+    if (first_unavailable_groups.size() == std::min(counts.total - counts.serving, kMaxListedIds)) break;
+    if (view.reports.GetPresumedState(group) == GroupState::kPeering) first_unavailable_groups.push_back(group);
   }
   json result = health;
   result["serving"] = health.IsServing();
@@ -346,20 +339,21 @@ json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epo
   return result;
 }
 
-json ExplainGroup(const ClusterView& view, GroupId group, std::optional<Epoch> confirmed_epoch) {
+json ExplainGroup(const ClusterView& view, GroupId group) {
   const ClusterMap& map = view.GetMap();
   const GroupRow& row = map.groups[group];
   std::vector<NodeId> absent_voters;
   for (const Member voter : row.voters) {
     if (!view.reports.IsLive(voter)) absent_voters.push_back(voter.node);
   }
-  GroupState state = view.reports.GetGroupState(group);
+  const GroupState state = view.reports.GetPresumedState(group);
   std::string reason = "it serves, and all 3 targets hold every object";
-  if (state == GroupState::kPeering) reason = ExplainUnavailability(view, group, absent_voters);
-  if (state == GroupState::kDegraded) reason = ExplainDegradation(view, group);
-  if (IsInLaterHandoff(view, group, confirmed_epoch)) {
-    state = GroupState::kDegraded;
-    reason = fmt::format("node {} has just taken over as its primary", row.primary.node);
+  if (state != view.reports.GetGroupState(group)) {
+    reason = fmt::format("node {} has just taken over as its primary", view.reports.GetActingPrimary(group).node);
+  } else if (state == GroupState::kPeering) {
+    reason = ExplainUnavailability(view, group, absent_voters);
+  } else if (state == GroupState::kDegraded) {
+    reason = ExplainDegradation(view, group);
   }
   if (view.reports.MayLackObjects(group)) {
     reason += "; no live voter holds all its objects, so some may be unreadable";
@@ -382,23 +376,28 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
   const std::set<NodeId> stopped(nodes.begin(), nodes.end());
   const bool is_any_up = std::ranges::any_of(nodes, [&](NodeId node) { return map.GetNode(node).up; });
   std::vector<GroupId> blocking_groups;
+  const Duration oldest_report_age = GetOldestReportAge(view);
   bool are_reports_pending = true;  // Of all blocking groups. The caller then repeats its query.
   for (const GroupId group : map.groups.GetIds()) {
     const GroupRow& row = map.groups[group];
     const auto is_stopped = [&](Member member) { return stopped.contains(member.node) && map.GetNode(member.node).up; };
-    const bool may_need_former_member = is_any_up && MayNeedFormerMember(view.reports, group);
+    const bool may_need_former_member = is_any_up && MayNeedFormerMember(view.reports, group, oldest_report_age);
     if (!may_need_former_member && std::ranges::none_of(row.voters, is_stopped) &&
         std::ranges::none_of(row.past_members, is_stopped))
       continue;
+    const bool was_clean = view.reports.GetPresumedState(group, oldest_report_age) == GroupState::kClean;
     const auto remaining_count = std::ranges::count_if(row.voters, [&](Member voter) {
       // In an idle group, a copy stays complete although its disk hangs.
       const NodeStatus& status = view.reports.GetObservation(voter.node).status;
-      return map.IsLive(voter) && !is_stopped(voter) && view.reports.HasCompleteCopy(group, voter.node) &&
-             status.space == SpaceState::kNormal && !status.slow;
+      return map.IsLive(voter) && !is_stopped(voter) &&
+             (was_clean || view.reports.HasCompleteCopy(group, voter.node)) && status.space == SpaceState::kNormal &&
+             !status.slow;
     });
     if (remaining_count >= 2) continue;
     blocking_groups.push_back(group);
-    are_reports_pending &= view.reports.IsReportPending(group) && map.CountLiveVoters(row) == row.voters.size() &&
+    const bool is_changing_term = view.reports.GetPresumedState(group) != view.reports.GetGroupState(group);
+    are_reports_pending &= (is_changing_term || view.reports.IsReportPending(group)) &&
+                           map.CountLiveVoters(row) == row.voters.size() &&
                            IsQuorum(row.voters.size() - std::ranges::count_if(row.voters, is_stopped));
   }
   if (blocking_groups.empty()) return is_any_up ? CheckWitnessMajority(view.log.GetState(), stopped) : Status();
@@ -411,9 +410,10 @@ Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& no
   KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(view.log.GetState(), nodes));
   for (const NodeId node : nodes)
     KASKADE_RETURN_IF_ERROR(CheckQuarantineIsEmpty(view.log.GetState(), view.reports, node));
+  const Duration oldest_report_age = GetOldestReportAge(view);
   std::vector<GroupId> groups;
   for (const GroupId group : view.GetMap().groups.GetIds()) {
-    if (MayNeedFormerMember(view.reports, group)) groups.push_back(group);
+    if (MayNeedFormerMember(view.reports, group, oldest_report_age)) groups.push_back(group);
   }
   if (groups.empty()) return {};
   return MakeError(StatusCode::kUnavailable,

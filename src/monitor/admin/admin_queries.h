@@ -3,7 +3,6 @@
 // The operator's commands that change nothing (docs/operations.md).
 
 #include <nlohmann/json_fwd.hpp>
-#include <optional>
 #include <vector>
 
 #include "monitor/admin/waiting_groups.h"
@@ -42,11 +41,9 @@ ClusterHealth SummarizeHealth(const ClusterView& view, const GroupCounts& counts
 inline ClusterHealth SummarizeHealth(const ClusterView& view) {
   return SummarizeHealth(view, view.reports.CountGroups());
 }
-// The caller has waited for the nodes' reports on `confirmed_epoch`, if that is set. They cannot cover a later handoff,
-// so its group counts as degraded until the new primary reports.
-nlohmann::json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epoch);
-// Likewise. Requires: `group` exists.
-nlohmann::json ExplainGroup(const ClusterView& view, GroupId group, std::optional<Epoch> confirmed_epoch);
+nlohmann::json DescribeCluster(const ClusterView& view);
+// Requires: `group` exists.
+nlohmann::json ExplainGroup(const ClusterView& view, GroupId group);
 
 // Fails with kConditionFailed unless each group of `nodes` keeps 2 voters with a complete copy and free space without
 // them.

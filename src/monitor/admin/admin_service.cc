@@ -153,19 +153,19 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
     SendReply(caller, report);
   };
   if (command == "health") {
+    Duration max_age = Duration::max();
     if (needs_fresh_reports) {
-      RequestStatuses(std::chrono::microseconds(request.at("max_status_age_us").get<uint32_t>()));
+      max_age = std::chrono::microseconds(request.at("max_status_age_us").get<uint32_t>());
+      RequestStatuses(max_age);
     }
-    json health = SummarizeHealth(view_);
+    json health = SummarizeHealth(view_, view_.reports.CountGroups(max_age));
     health["clock_us"] = ToMicroseconds(view_.clock.now.time_since_epoch());
     return send_report(std::move(health));
   }
-  std::optional<Epoch> confirmed_epoch;
-  if (request.contains("confirmed_epoch")) confirmed_epoch = request.at("confirmed_epoch").get<Epoch>();
-  if (command == "status") return send_report(DescribeCluster(view_, confirmed_epoch));
+  if (command == "status") return send_report(DescribeCluster(view_));
   if (command == "explain") {
     const Result<GroupId> group = FindLeaf(view_.GetMap(), request.at("group"));
-    return group.ok() ? send_report(ExplainGroup(view_, *group, confirmed_epoch)) : SendReply(caller, group.status());
+    return group.ok() ? send_report(ExplainGroup(view_, *group)) : SendReply(caller, group.status());
   }
   Change change =
       command == "declare-lost" ? ParseDeclareLost(request, pending.arrival_time) : ParseChange(command, request);

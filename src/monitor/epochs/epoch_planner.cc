@@ -199,8 +199,8 @@ void EpochPlanner::FinishEpoch(EpochBuilder& builder) {
 
 void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
   next_policy_time_ = clock_.now + options_.policy_interval;
-  RatifyBallots(builder, reports_, options_);
-  HandOffPrimaries(builder, reports_, options_);
+  const bool is_routine_due = clock_.now >= next_routine_appointment_time_;
+  size_t routine_count = HandOffPrimaries(builder, reports_, options_, is_routine_due);
   const bool may_move_data = !node_policy_.IsStarting() && !builder.GetSettings().maintenance;
   // While most nodes are starting, the other voter probably is too.
   RetargetLoneVoters(builder, [&](NodeId voter) {
@@ -211,6 +211,8 @@ void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
   split_policy_.PlanSplits(builder);
   PlanTargetChanges(builder);
   KeepFormerLearners(builder);
+  routine_count += RatifyBallots(builder, reports_, options_, is_routine_due);
+  if (routine_count > 0) next_routine_appointment_time_ = clock_.now + options_.routine_appointment_interval;
 }
 
 bool EpochPlanner::PlanTargetChanges(EpochBuilder& builder) {

@@ -95,6 +95,7 @@ class EpochPlanner {
   TimePoint next_background_time_;
   TimePoint background_deadline_ = kNever;  // Set by the first epoch that postpones the background changes.
   TimePoint next_policy_time_;
+  TimePoint next_routine_appointment_time_;
 };
 
 }  // namespace kaskade

@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <optional>
 #include <tuple>
+#include <vector>
 
 #include "base/instrumentation.h"
 
 namespace kaskade {
 namespace {
+
+// Routine handoffs come in fewer epochs than others, so a node takes more of them at once.
+constexpr size_t kRoutineHandoffFactor = 4;
 
 // Higher is worse for a primary. A full disk still serves reads and deletes on time.
 int GetImpairment(const NodeRecord& record) {
@@ -30,46 +34,67 @@ auto RankVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId 
                     !is_current, record.full, is_flapping || reports.IsDisplaced(voter.node), !is_preferred);
 }
 
-// Rule T. Whether the other voters have replaced the failed primary, or are about to. A term from the monitor would
-// then only interrupt their first writes. If they cannot, they ask for one.
+// Rule T. Whether the other voters have replaced `failed`, which is the row's primary or the winner of its latest
+// ballot, or are about to. A term from the monitor would then only interrupt their first writes. If they cannot, they
+// ask for one.
 bool IsLeftToVoters(const EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options,
-                    GroupId group) {
+                    GroupId group, Member failed) {
   const GroupRow& row = builder.GetRow(group);
   if (!options.uses_takeovers || builder.GetSettings().serial_steps != 0 || !AllowsTakeover(row)) return false;
-  const NodeId failed_node = row.primary.node;
   // The epoch that lets a stopping node exit names it as the primary of no group.
-  if (const NodeStatus* status = reports.FindStatus(failed_node); status != nullptr && status->stopping) return false;
-  if (reports.GetBallotAge(group)) return builder.IsLive(reports.GetActingPrimary(group));
-  const bool is_recent = builder.GetBase().map.IsLive(row.primary) ||
-                         reports.GetTimeSinceChange(failed_node) < 2 * options.ratification_delay;
+  if (const NodeStatus* status = reports.FindStatus(failed.node); status != nullptr && status->stopping) return false;
+  if (const Member acting = reports.GetActingPrimary(group); reports.GetBallotAge(group) && acting != failed)
+    return builder.IsLive(acting);
+  const bool is_recent =
+      builder.GetBase().map.IsLive(failed) || reports.GetTimeSinceChange(failed.node) < 2 * options.ratification_delay;
   const auto is_eligible = [&](Member voter) {
-    return voter == row.primary ||
+    return voter == failed ||
            (builder.IsLive(voter) && builder.GetNode(voter.node).incarnation < Incarnation(builder.GetEpoch()) &&
             reports.IsListed(group, &GroupHealth::current_voters, voter.node));
   };
   return is_recent && IsSettled(builder, row) && std::ranges::all_of(row.voters, is_eligible);
 }
 
-// Returns the least impaired voter that is better than the primary and follows the log closely.
-std::optional<Member> FindHealthierVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
+// Returns the least impaired voter that is better than `primary` and follows the log closely.
+std::optional<Member> FindHealthierVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group,
+                                         Member primary) {
   const GroupRow& row = builder.GetRow(group);
-  const NodeRecord& primary = builder.GetNode(row.primary.node);
   // A peering primary lists no voter, and may wait for its disk: to catch up, or to retain a value (rule O).
   const GroupHealth* health = reports.FindHealth(group);
   const bool knows_followers = health != nullptr && health->state != GroupState::kPeering;
-  Member best = row.primary;
+  Member best = primary;
   for (const Member voter : row.voters) {
     const NodeRecord& record = builder.GetNode(voter.node);
     if (!builder.IsLive(voter) || record.incarnation == Incarnation(builder.GetEpoch())) continue;
     // A voter that is to leave the group cannot do so as its primary.
-    if (!primary.slow && !Contains(row.targets, voter.node)) continue;
+    if (!builder.GetNode(primary.node).slow && !Contains(row.targets, voter.node)) continue;
     // A stand-in is listed only once it has all records.
     if ((knows_followers || voter.node == row.stand_in) &&
         !reports.IsListed(group, &GroupHealth::current_voters, voter.node))
       continue;
     if (GetImpairment(record) < GetImpairment(builder.GetNode(best.node))) best = voter;
   }
-  return best == row.primary ? std::nullopt : std::optional(best);
+  return best == primary ? std::nullopt : std::optional(best);
+}
+
+// Starts a new term in `group` if `primary`, which is the row's or the winner of its latest ballot, needs a successor.
+void ReplaceUnfitPrimary(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options,
+                         GroupId group, Member primary) {
+  const GroupRow& row = builder.GetRow(group);
+  const NodeRecord& record = builder.GetNode(primary.node);
+  const bool has_booted = primary == row.primary ? !IsTermSinceBoot(row.term, record.incarnation)
+                                                 : record.incarnation == Incarnation(builder.GetEpoch());
+  const bool has_lost_term = has_booted && !KASKADE_PLANTED_BUG("resume_term");
+  if (has_lost_term || !builder.IsLive(primary)) {
+    if (!has_lost_term && IsLeftToVoters(builder, reports, options, group, primary)) return;
+    const Member best = FindBestVoter(builder, reports, group);
+    if (has_lost_term || builder.IsLive(best)) builder.StartTerm(group, best);
+  } else if (GetImpairment(record) > 0) {
+    if (const std::optional<Member> healthy = FindHealthierVoter(builder, reports, group, primary)) {
+      KASKADE_COVER("monitor: primary moved off a slow or full disk");
+      builder.StartTerm(group, *healthy);
+    }
+  }
 }
 
 bool HasVoterChanged(const EpochBuilder& builder, const GroupRow& row) {
@@ -101,12 +126,12 @@ std::optional<Member> FindSuccessorTarget(const EpochBuilder& builder, const Rep
   return best;
 }
 
-// Returns the voter that should take over `group` from its live primary now, if any. With `leaves_primary`, any
-// healthy target will do.
+// Returns the voter that should take over `group` from `primary` now, if any. With `leaves_primary`, any healthy target
+// will do.
 std::optional<Member> ChooseHandoff(const EpochBuilder& builder, const ReportTable& reports, GroupId group,
-                                    bool leaves_primary) {
+                                    Member primary, bool leaves_primary) {
   const GroupRow& row = builder.GetRow(group);
-  if (!Contains(row.targets, row.primary.node)) {
+  if (!Contains(row.targets, primary.node)) {
     const std::optional<Member> complete = FindSuccessorTarget(builder, reports, group, &GroupHealth::complete_members);
     return complete ? complete : FindSuccessorTarget(builder, reports, group, &GroupHealth::current_voters);
   }
@@ -148,6 +173,44 @@ Member ChooseRatifiedPrimary(const EpochBuilder& builder, const ReportTable& rep
   return replacement != row.targets.end() ? builder.GetMember(*replacement) : winner;
 }
 
+// Whether the primary of `row` has voters to add or drop, or past members to release. It does that only in ballot 0.
+bool AwaitsMemberChange(const EpochBuilder& builder, const GroupRow& row) {
+  const auto is_learner = [&](NodeId node) { return builder.GetNode(node).up && !builder.IsVoter(row, node); };
+  const auto is_leaving = [&](Member voter) {
+    return builder.GetNode(voter.node).evicted || !builder.IsCurrent(voter);
+  };
+  return std::ranges::any_of(row.targets, is_learner) || (row.stand_in != kNoNode && is_learner(row.stand_in)) ||
+         std::ranges::any_of(row.voters, is_leaving) ||
+         (!row.past_members.empty() && builder.AreTargetsLiveVoters(row));
+}
+
+// In the order of priority.
+enum class RatificationReason : uint8_t {
+  kMemberChange,
+  kFewBallots,
+  kPrimaryDown,  // A client with only the map would wait for that node.
+  kWinnerOnProbation,
+  kOutdatedRow,  // A client with only the map is redirected once.
+};
+
+bool IsRoutine(RatificationReason reason) { return reason >= RatificationReason::kWinnerOnProbation; }
+
+std::optional<RatificationReason> FindRatificationReason(const EpochBuilder& builder, const ReportTable& reports,
+                                                         const MonitorOptions& options, GroupId group) {
+  using enum RatificationReason;
+  const GroupRow& row = builder.GetRow(group);
+  const Epoch stride = GetEpochStride(row.term.value());
+  if (row.term == Term(builder.GetEpoch())) return std::nullopt;
+  if (stride < GetEpochStride(builder.GetEpoch())) return kFewBallots;
+  const std::optional<Duration> ballot_age = reports.GetBallotAge(group);
+  if (!ballot_age) return std::nullopt;
+  if (AwaitsMemberChange(builder, row)) return kMemberChange;
+  if (GetBallot(reports.FindHealth(group)->row_version) > stride / 2) return kFewBallots;
+  if (*ballot_age < options.ratification_delay) return std::nullopt;
+  if (!builder.IsLive(row.primary)) return kPrimaryDown;
+  return reports.IsOnProbation(reports.GetActingPrimary(group).node) ? kWinnerOnProbation : kOutdatedRow;
+}
+
 }  // namespace
 
 bool IsSettled(const EpochBuilder& builder, const GroupRow& row) {
@@ -163,60 +226,80 @@ Member FindBestVoter(const EpochBuilder& builder, const ReportTable& reports, Gr
 
 void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
   const bool peers_on_every_change = (builder.GetSettings().serial_steps & kPeerOnEveryChange) != 0;
+  const auto may_be_unfit = [&](Member voter) {
+    const NodeRecord& record = builder.GetNode(voter.node);
+    return !builder.IsLive(voter) || GetImpairment(record) > 0 || record.incarnation == Incarnation(builder.GetEpoch());
+  };
   for (const GroupId group : builder.GetGroupIds()) {
+    ReplaceUnfitPrimary(builder, reports, options, group, builder.GetRow(group).primary);
     const GroupRow& row = builder.GetRow(group);
-    const NodeRecord& primary = builder.GetNode(row.primary.node);
-    const bool has_lost_term = !IsTermSinceBoot(row.term, primary.incarnation) && !KASKADE_PLANTED_BUG("resume_term");
-    if (has_lost_term || !builder.IsLive(row.primary)) {
-      if (!has_lost_term && IsLeftToVoters(builder, reports, options, group)) continue;
-      const Member best = FindBestVoter(builder, reports, group);
-      if (has_lost_term || builder.IsLive(best)) builder.StartTerm(group, best);
-      continue;
+    if (row.term == Term(builder.GetEpoch())) continue;
+    // A failover waits for this loop, so it reads only the reports that may matter.
+    if (std::ranges::any_of(row.voters, may_be_unfit) && reports.GetBallotAge(group)) {
+      const Member winner = reports.GetActingPrimary(group);
+      if (winner != row.primary) ReplaceUnfitPrimary(builder, reports, options, group, winner);
     }
-    if (GetImpairment(primary) > 0) {
-      if (const std::optional<Member> healthy = FindHealthierVoter(builder, reports, group)) {
-        KASKADE_COVER("monitor: primary moved off a slow or full disk");
-        builder.StartTerm(group, *healthy);
-        continue;
-      }
-    }
-    if (peers_on_every_change && HasVoterChanged(builder, row)) builder.StartTerm(group, row.primary);
+    if (peers_on_every_change && builder.IsLive(row.primary) && HasVoterChanged(builder, row))
+      builder.StartTerm(group, builder.GetRow(group).primary);
   }
 }
 
-void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
-  if (!AllowsBallots(builder.GetEpoch())) return;
-  size_t count = 0;
+size_t RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options,
+                     bool is_routine_due) {
+  if (!AllowsBallots(builder.GetEpoch())) return 0;
+  // The oldest ballot goes first, since its winner is the most likely to stay.
+  std::vector<std::tuple<RatificationReason, Duration, GroupId>> candidates;
   for (const GroupId group : builder.GetGroupIds()) {
-    if (count >= options.ratifications_per_epoch) break;
-    const Term term = builder.GetRow(group).term;
-    const bool has_fewer_ballots = GetEpochStride(term.value()) < GetEpochStride(builder.GetEpoch());
-    const bool is_due = has_fewer_ballots || reports.GetBallotAge(group) >= options.ratification_delay;
-    if (!is_due || term == Term(builder.GetEpoch())) continue;
-    const Member primary = reports.GetActingPrimary(group);
-    if (!builder.IsLive(primary)) continue;
+    const std::optional<RatificationReason> reason = FindRatificationReason(builder, reports, options, group);
+    if (!reason || (IsRoutine(*reason) && !is_routine_due) || !builder.IsLive(reports.GetActingPrimary(group)))
+      continue;
+    candidates.emplace_back(*reason, -reports.GetBallotAge(group).value_or(Duration()), group);
+  }
+  // Member changes keep pace with the changes of targets.
+  const size_t change_count = std::ranges::count(candidates, RatificationReason::kMemberChange,
+                                                 [](const auto& candidate) { return std::get<0>(candidate); });
+  const size_t count = std::min(candidates.size(),
+                                std::min(change_count, options.retargets_per_epoch) + options.ratifications_per_epoch);
+  std::ranges::partial_sort(candidates, candidates.begin() + static_cast<ptrdiff_t>(count));
+  candidates.resize(count);
+  size_t routine_count = 0;
+  for (const auto& [reason, negated_age, group] : candidates) {
     KASKADE_COVER("monitor: acting primary appointed");
-    builder.StartTerm(group, ChooseRatifiedPrimary(builder, reports, group, primary));
-    ++count;
+    const Member winner = reports.GetActingPrimary(group);
+    builder.StartTerm(group, ChooseRatifiedPrimary(builder, reports, group, winner));
+    routine_count += IsRoutine(reason) ? 1 : 0;
   }
+  return routine_count;
 }
 
-void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
+size_t HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options,
+                        bool is_routine_due) {
   std::vector<size_t> handoff_counts(builder.GetNodes().size());
-  size_t noisy_budget = AreMostNodesDisplaced(builder, reports) ? 0 : options.ratifications_per_epoch;
-  for (const GroupId group : builder.GetGroupIds()) {
+  const size_t routine_limit = is_routine_due ? options.ratifications_per_epoch : 0;
+  const bool avoids_noisy_nodes = is_routine_due && !AreMostNodesDisplaced(builder, reports);
+  size_t routine_count = 0;
+  // The first group differs in each epoch, so that the limit starves none.
+  const std::vector<GroupId>& groups = builder.GetGroupIds();
+  const size_t first_index = builder.GetEpoch() / GetEpochStride(builder.GetEpoch()) * options.ratifications_per_epoch;
+  for (size_t step = 0; step < groups.size(); ++step) {
+    const GroupId group = groups[(first_index + step) % groups.size()];
     const GroupRow& row = builder.GetRow(group);
-    const bool is_noisy = noisy_budget > 0 && reports.IsDisplacedRepeatedly(row.primary.node);
-    if ((row.primary.node == row.targets[0] && !is_noisy) || builder.IsRowEdited(group) ||
-        builder.CountLiveVoters(row) < 2)
+    if (builder.IsRowEdited(group) || builder.CountLiveVoters(row) < 2) continue;
+    const Member primary = reports.GetActingPrimary(group);
+    const bool is_noisy = avoids_noisy_nodes && reports.IsDisplacedRepeatedly(primary.node);
+    if (primary.node == row.targets[0] && !is_noisy) continue;
+    const std::optional<Member> successor = ChooseHandoff(builder, reports, group, primary, is_noisy);
+    if (!successor) continue;
+    const bool is_routine = Contains(row.targets, primary.node) &&
+                            (is_noisy || reports.GetBallotAge(group) || reports.WasDisplaced(successor->node));
+    if (is_routine && routine_count == routine_limit) continue;
+    if (++handoff_counts[successor->node] > options.handoffs_per_node * (is_routine ? kRoutineHandoffFactor : 1))
       continue;
-    if (reports.GetBallotAge(group)) continue;
-    const std::optional<Member> successor = ChooseHandoff(builder, reports, group, is_noisy);
-    if (!successor || ++handoff_counts[successor->node] > options.handoffs_per_node) continue;
     KASKADE_COVER("monitor: primary handed off");
-    noisy_budget -= is_noisy ? 1 : 0;
+    routine_count += is_routine ? 1 : 0;
     builder.StartTerm(group, *successor);
   }
+  return routine_count;
 }
 
 }  // namespace kaskade

@@ -18,11 +18,17 @@ Member FindBestVoter(const EpochBuilder& builder, const ReportTable& reports, Gr
 // Every epoch must pass through it after its last change of a node.
 void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
 
-// Rule T. Appoints the winners of ballots, and the primaries whose terms are too old to have ballots.
-void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
+// The following make *routine* appointments, for which a false takeover is the only reason, only if `is_routine_due`.
+// They return the number of those.
+
+// Rule T. Appoints the winners of ballots, and the primaries whose terms have too few ballots. Call after the last
+// change of a row's members.
+size_t RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options,
+                     bool is_routine_due);
 
 // Moves primaries off voters that are no longer targets or that keep losing ballots, and back to preferred
 // primaries that are past their probation.
-void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
+size_t HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options,
+                        bool is_routine_due);
 
 }  // namespace kaskade

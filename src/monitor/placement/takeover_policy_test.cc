@@ -92,12 +92,11 @@ TEST_F(TakeoverPolicyTest, AppointsAtOnceOnRequest) {
 TEST_F(TakeoverPolicyTest, RatifiesABallotAndHandsBackAfterAGrowingProbation) {
   cluster_.StartAll();
   const Member preferred = GetRow().primary;
-  const size_t other_group_count = ListLedGroups(preferred.node).size() - 1;
   for (const int factor : {1, 2}) {
     const Member winner = WinBallot();
     cluster_.RunFor(cluster_.options.ratification_delay / 2);
-    // The second loss hands off the node's other groups, whose new primaries have not reported yet.
-    EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, map_.groups.GetCount() - (factor - 1) * other_group_count);
+    // The second loss hands off the node's other groups, which stay clean.
+    EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, map_.groups.GetCount());
     EXPECT_EQ(GetRow().primary, preferred);
     cluster_.RunFor(factor * cluster_.options.displacement_probation - 1s);
     EXPECT_EQ(GetRow().primary, winner);

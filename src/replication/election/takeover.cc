@@ -122,13 +122,15 @@ bool Takeover::OfferBallot(Member owner) {
   KASKADE_COVER("takeover: offer a ballot");
   replica_.PromiseBallot(term);
   request_time_ = replica_.now() + replica_.options().takeover_timeout;
-  is_offer_overdue_ = false;
+  is_offer_overdue_ = is_primary_waiting_ = false;
+  has_offered_ = true;
   SendOffer();
   return true;
 }
 
 // The owner of the promised ballot has not won it, but the primary works. It can win a higher ballot in its own place.
 void Takeover::HandleRefusedAppend() {
+  is_primary_waiting_ = has_offered_;
   if (!is_offer_overdue_) return;
   KASKADE_COVER("takeover: offer to the old primary");
   OfferBallot(replica_.row().primary);
@@ -143,8 +145,10 @@ TimePoint Takeover::Poll(Incarnation primary_incarnation, bool is_catching_up) {
   }
   const GroupRow& row = replica_.row();
   const GroupOptions& options = replica_.options();
+  if (replica_.HasOpenPromise()) promise_time_ = std::min(promise_time_, replica_.now());
   if (request_time_ == kNever && !has_lost_primary) {
-    request_time_ = replica_.now() + options.takeover_timeout;  // The primary of the promised ballot may send its row.
+    RequestNewerRow();  // The map lacks the ballots, which last long on noisy hosts.
+    request_time_ = replica_.now() + options.takeover_timeout;
   } else if (request_time_ == kNever) {
     // The third voter offers once it has the same map, which the monitors send to one node after another.
     const bool expects_offer = AllowsTakeover(row) && GetSuccessor(row) == replica_.context.self &&
@@ -152,15 +156,28 @@ TimePoint Takeover::Poll(Incarnation primary_incarnation, bool is_catching_up) {
     request_time_ = replica_.now() + (expects_offer ? options.resend_interval + options.takeover_timeout : Duration());
   }
   if (replica_.now() < request_time_) return request_time_;
-  KASKADE_COVER("takeover: ask the monitors for a term");
   const bool keeps_primary = !has_lost_primary && requested_primary_ == kNoNode;
-  replica_.context.host.RequestTerm({replica_.group, row.term, keeps_primary ? row.primary.node : requested_primary_});
+  if (!keeps_primary || !MayAwaitBallot()) {
+    KASKADE_COVER("takeover: ask the monitors for a term");
+    replica_.context.host.RequestTerm(
+        {replica_.group, row.term, keeps_primary ? row.primary.node : requested_primary_});
+  }
   if (replica_.HasOpenPromise()) {
     SendOffer();
     RequestNewerRow();
   }
   is_offer_overdue_ = true;
-  return request_time_ = replica_.now() + options.resend_interval;
+  request_time_ = replica_.now() + options.resend_interval;
+  if (is_primary_waiting_ && GetBallotOwner(row, replica_.promised_term()) != row.primary) HandleRefusedAppend();
+  return request_time_;
+}
+
+// The owner of the ballot is most likely paused. It wins once it resumes, unless the old primary does before.
+bool Takeover::MayAwaitBallot() const {
+  const GroupRow& row = replica_.row();
+  return has_offered_ && AllowsTakeover(row) &&
+         replica_.now() < promise_time_ + 2 * replica_.options().resend_interval &&
+         IsEligibleForBallot(replica_, GetBallotOwner(row, replica_.promised_term()));
 }
 
 // A primary that has restarted never resumes its term. The monitors see that by themselves only for their own terms.

@@ -39,16 +39,21 @@ class Takeover {
   // is left.
   bool OfferBallot(Member owner);
   void SendOffer();
+  // Whether the open promise may still end in a ballot, which needs no epoch.
+  bool MayAwaitBallot() const;
   // Sends its row to the other voters. One that knows a higher term answers with its own.
   void RequestNewerRow();
   // Asks the monitors to appoint `node`, from the next Poll until the term ends.
   void RequestPrimary(NodeId node);
 
   Replica& replica_;
-  TimePoint request_time_ = kNever;  // When to ask the monitors for a term.
+  TimePoint request_time_ = kNever;  // When to repeat the offer, or to ask the monitors for a term.
+  TimePoint promise_time_ = kNever;  // Since when a promise has been open.
   NodeId requested_primary_ = kNoNode;
   bool is_catching_up_ = false;
   bool is_offer_overdue_ = false;
+  bool has_offered_ = false;
+  bool is_primary_waiting_ = false;  // The latest offer has made this member refuse an append.
 };
 
 }  // namespace kaskade

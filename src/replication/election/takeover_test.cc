@@ -114,6 +114,26 @@ TEST_F(TakeoverTest, VoterWhoseOfferIsLostReturnsToTheOldPrimaryWithoutAMonitor)
   EXPECT_TRUE(Commits(0, "value"));
 }
 
+TEST_F(TakeoverTest, PausedSuccessorCostsNoEpochAndOneTimeout) {
+  cluster_.Isolate(1);
+  MakeOffer();
+  cluster_.SendRequest(0, cluster_.MakePut("key", "value"));
+  cluster_.RunFor(GroupOptions().takeover_timeout + 20ms);
+  EXPECT_EQ(cluster_.Read(0, "key"), "value");
+  cluster_.RunFor(1s);
+  EXPECT_THAT(cluster_.GetTermRequests(), IsEmpty());
+}
+
+TEST_F(TakeoverTest, VoterAsksForATermIfNoOfferIsAnswered) {
+  cluster_.Isolate(0);
+  cluster_.Isolate(1);
+  MakeOffer();
+  cluster_.RunFor(2 * GroupOptions().resend_interval);
+  EXPECT_THAT(cluster_.GetTermRequests(), IsEmpty());
+  cluster_.RunFor(GroupOptions().resend_interval);
+  EXPECT_THAT(cluster_.GetTermRequests(), ElementsAre(Field(&TermRequest::primary, 0)));
+}
+
 TEST_F(TakeoverTest, SuccessorWithAHungSyncLeavesTheGroupToTheOldPrimary) {
   cluster_.GetStore(1).SetSyncTimes(/*pending_sync_time=*/GroupOptions().hung_disk_timeout, /*last_sync_time=*/{});
   MakeOffer();
