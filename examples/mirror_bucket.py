@@ -55,6 +55,7 @@ HEADERS_METADATA_NAME = "mirrored-headers"  # Carries them through boto3, which 
 THREAD_COUNT = 8
 BATCH_SIZE = 1000
 RETRY_INTERVAL_S = 10
+CHECK_DUE_TIME = 1  # Other new tasks have 0, and so run first.
 
 Change = dict[str, Any]
 
@@ -65,6 +66,11 @@ def parse_version(text: str) -> tuple[int, ...]:
 
 def get_status(error: ClientError) -> int:
     return int(error.response["ResponseMetadata"]["HTTPStatusCode"])
+
+
+def is_denial(error: Exception) -> bool:
+    """Whether the source lacks the object, or has another one."""
+    return isinstance(error, ClientError) and get_status(error) in (404, 412)
 
 
 def has_object(client: Any, bucket: str, key: str) -> bool:
@@ -120,6 +126,7 @@ class Mirror:
         self.target = create_client(arguments.target_profile, arguments.target_endpoint)
         self.target_bucket = arguments.target_bucket
         self.cursor_path = arguments.state_directory / "cursor"
+        self.has_input_ended = False
         self.lock = threading.Lock()  # For the database and the output.
         self.database = sqlite3.connect(arguments.state_directory / "objects.sqlite", check_same_thread=False)
         self.database.row_factory = sqlite3.Row
@@ -221,8 +228,9 @@ class Mirror:
                     self.execute("INSERT INTO loss_scans VALUES (?, ?)", rest)
         if losses:  # The parts of an object are in any group, and a record may have survived without its bytes.
             fields = "json_object('bucket', bucket, 'bucket_id', bucket_id, 'key', key, 'hash', hash, 'etag', etag)"
-            self.execute(f"INSERT OR IGNORE INTO tasks SELECT 'check', bucket_id, key, {fields}, 1 FROM objects"
-                         f" WHERE state = {CURRENT} AND ({IS_IN_RANGE} OR etag = '' OR etag LIKE '%-%')", scan)
+            self.execute(f"INSERT OR IGNORE INTO tasks SELECT 'check', bucket_id, key, {fields}, {CHECK_DUE_TIME}"
+                         f" FROM objects WHERE state = {CURRENT} AND ({IS_IN_RANGE} OR etag = '' OR etag LIKE '%-%')",
+                         scan)
 
     def run_tasks(self, max_due_time: float) -> int:
         """Runs one batch, and returns its size."""
@@ -246,7 +254,10 @@ class Mirror:
             except sqlite3.Error:
                 raise
             except Exception as error:
-                self.report_key(f"a {task['kind']} failed and will be retried, {error!r}", change["key"], sys.stderr)
+                # The line that explains a denial may be on its way, so only the retry reports it.
+                if self.has_input_ended or task["due_time"] > CHECK_DUE_TIME or not is_denial(error):
+                    text = f"a {task['kind']} failed and will be retried, {error!r}"
+                    self.report_key(text, change["key"], sys.stderr)
                 self.execute(f"UPDATE tasks SET due_time = {time.time() + RETRY_INTERVAL_S} WHERE {IS_ROW}", change)
 
     def open_object(self, change: Change, **options: Any) -> dict[str, Any]:
@@ -262,7 +273,7 @@ class Mirror:
         except ClientError as error:
             # The source has changed again, so another line for the key will follow. After a loss none may: the bucket's
             # record is in other groups. Such a task is retried until it succeeds or a line replaces it.
-            if get_status(error) in (404, 412) and not change["is_survivor"]:
+            if is_denial(error) and not change["is_survivor"]:
                 return
             raise
         with contextlib.closing(response["Body"]) as body:
@@ -342,6 +353,8 @@ def main() -> None:
     parser.add_argument("--state-directory", type=Path, required=True, help="receives the file `cursor`")
     mirror = Mirror(parser.parse_args())
     follow_input(mirror)
+    mirror.has_input_ended = True
+    mirror.execute("UPDATE tasks SET due_time = 0")
     end_time = time.time()
     while mirror.run_tasks(end_time) != 0:
         pass

@@ -196,7 +196,8 @@ def test_survivor_that_the_source_denies_is_named_and_retried(start_source, s3, 
     if resolution == "return":
         put_objects(client, ["key"], b"survivor")
     later_lines = {"return": b"", "delete": pipeline.read_changes(), "rescan": format_scan("rescan", b"")}
-    assert pipeline.handle_changes(later_lines[resolution]).returncode == 0
+    result = pipeline.handle_changes(later_lines[resolution])
+    assert (result.returncode, result.stderr) == (0, b"")
     assert read_bucket(s3, bucket) == ({"key": b"survivor"} if resolution == "return" else {})
 
 
