@@ -33,12 +33,13 @@ inline constexpr GroupMarkKind kTimeFloorKind{"time", LogIndex{1} << 35};
 inline constexpr GroupMarkKind kForkMarkKind{"forked", LogIndex{1} << 36};
 inline constexpr GroupMarkKind kVerifiedRangeKind{"verified", LogIndex{1} << 40};
 inline constexpr GroupMarkKind kPayloadFloorKind{"payload floor", LogIndex{1} << 41};
+inline constexpr GroupMarkKind kLeadingTimeFloorKind{"time ahead", LogIndex{1} << 45};
 inline constexpr GroupMarkKind kLogOnlyMarkKind{"log-only", 1, kLogOnlyGroup};
 
 // Rule Y4: the children of a split group inherit these.
-inline constexpr GroupMarkKind kGroupMarkKinds[] = {kSkipMarkKind,   kTermEndsKind,      kTimeFloorKind,
-                                                    kForkMarkKind,   kVerifiedRangeKind, kPayloadFloorKind,
-                                                    kLogOnlyMarkKind};
+inline constexpr GroupMarkKind kGroupMarkKinds[] = {kSkipMarkKind,    kTermEndsKind,        kTimeFloorKind,
+                                                    kForkMarkKind,    kVerifiedRangeKind,   kPayloadFloorKind,
+                                                    kLogOnlyMarkKind, kLeadingTimeFloorKind};
 
 // A mark that holds one encodable `Value`.
 template <typename Value>

@@ -19,5 +19,17 @@ TEST(TimeFloorTest, FloorOfAClockThatWasFarAheadIsIgnoredAndReplaced) {
   EXPECT_EQ(LoadTimeFloor(store, 2, now_us), 0);
 }
 
+TEST(TimeFloorTest, FloorOutlastsPurgesUnderAClockThatIsBehind) {
+  MemoryStore store(MemoryImage{});
+  const uint64_t now_us = ToMicroseconds(1000h);
+  const uint64_t behind_us = now_us - ToMicroseconds(1h);
+  RaiseTimeFloor(store, 1, now_us, now_us);
+  RaiseTimeFloor(store, 1, behind_us, behind_us);
+  EXPECT_EQ(LoadTimeFloor(store, 1, now_us), now_us);
+  RaiseTimeFloor(store, 1, now_us + 1, behind_us);
+  EXPECT_EQ(LoadTimeFloor(store, 1, now_us), now_us + 1);
+  EXPECT_EQ(LoadTimeFloor(store, 1, behind_us), behind_us);
+}
+
 }  // namespace
 }  // namespace kaskade

@@ -170,6 +170,8 @@ struct WriteRequest {
   // with the reply's `suggested_unix_us` only if every attempt so far was answered as having no effect; otherwise the
   // outcome is unknown.
   uint64_t issued_unix_us = 0;
+  // Rule M, from cluster version 4: the client's own wall clock, which no `suggested_unix_us` has corrected.
+  Extension<uint64_t> client_unix_us;
   EntryKind kind = EntryKind::kPut;  // kPut or kDelete.
   std::string key;
   Condition condition;

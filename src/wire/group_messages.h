@@ -132,6 +132,7 @@ struct TimeFloorNotice {
   GroupHeader header;
   uint64_t tag = 0;  // Of that page.
   uint64_t unix_us = 0;
+  Extension<uint64_t> leading_unix_us;  // From cluster version 4, if the source has a higher floor that it ignores.
 };
 
 inline constexpr uint32_t kMaxSeriesPageCount = 64;

@@ -8,7 +8,7 @@ import pytest
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.full_stores import PAYLOAD
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.faults import apply_faults
 from promises.preload import compile_library
 from s3.endpoint import MIB, Endpoint, get_outcome
@@ -54,6 +54,15 @@ def purge_tombstones(cluster):
     time.sleep(5)  # Lets the purge horizon advance.
     apply_faults(cluster, "heal", 0, 1, 2)
     time.sleep(2)  # Lets a checkpoint purge the tombstone.
+
+
+def replace_stores(cluster, preload_clock):
+    for node in range(3):
+        with preload_clock():
+            for action in ("kill", "wipe", "restart"):
+                apply_faults(cluster, action, node)
+        wait_until(lambda: cluster.run_json("status")["nodes"][node]["generation"] == 2, "the new store registers")
+        cluster.wait_until_clean()
 
 
 def check_next_time(s3, first_time):
@@ -112,31 +121,44 @@ def test_members_that_never_saw_a_tombstone_keep_its_time(start_cluster, tmp_pat
     s3 = Endpoint.from_cluster(cluster).create_client()
     first_time = put_and_delete_key(s3)
     purge_tombstones(cluster)
-    for node in range(3):
-        with preload_clock():
-            for action in ("kill", "wipe", "restart"):
-                apply_faults(cluster, action, node)
-        wait_until(lambda: cluster.run_json("status")["nodes"][node]["generation"] == 2, "the new store registers")
-        cluster.wait_until_clean()
+    replace_stores(cluster, preload_clock)
     (tmp_path / "step").touch()
     check_next_time(s3, first_time)
 
 
-@mark_known_issue("a time floor that leads the clock by over 15 minutes is ignored")
+def put_native_key(cluster, key):
+    """Returns its time. A gateway whose clock is an hour off would refuse the signature."""
+    cluster.run("put", key, "-", "-m", ".time=")
+    return cluster.run_json("head", key)["modified_unix_us"]
+
+
 @pytest.mark.parametrize("preload_clock", [3600], indirect=True)
-def test_time_of_a_purged_tombstone_outlives_a_step_of_an_hour(start_cluster, tmp_path, preload_clock):
-    """It is native, since a gateway with that clock would refuse the signature."""
+@pytest.mark.parametrize("later_event", [None, "purge", "wipes"])
+def test_time_of_a_purged_tombstone_outlives_a_step_of_an_hour(start_cluster, tmp_path, preload_clock, later_event):
     with preload_clock():
         cluster = start_cluster(nodes=3, groups=1)
-
-    def put_key():
-        cluster.run("put", "key", "-", "-m", ".time=")
-        return cluster.run_json("head", "key")["modified_unix_us"]
-
-    first_time = put_key()
+    first_time = put_native_key(cluster, "key")
     cluster.run("rm", "key")
     cluster.wait_until_clean()
     purge_tombstones(cluster)
     (tmp_path / "step").touch()
-    second_time = put_key()
+    if later_event == "purge":
+        cluster.put_object("other", b"")
+        cluster.run("rm", "other")
+        purge_tombstones(cluster)
+    elif later_event == "wipes":
+        replace_stores(cluster, preload_clock)
+    second_time = put_native_key(cluster, "key")
     assert_promise(second_time > first_time, f"the time went from {first_time} to {second_time}")
+
+
+@pytest.mark.parametrize("preload_clock", [-3600], indirect=True)
+def test_tombstone_of_clocks_that_were_ahead_misdates_no_key(start_cluster, tmp_path, preload_clock):
+    (tmp_path / "step").touch()
+    with preload_clock():
+        cluster = start_cluster(nodes=3, groups=1)
+        assert put_native_key(cluster, "key") / 1e6 > time.time() + 3000
+        cluster.run("rm", "key")
+        purge_tombstones(cluster)
+    (tmp_path / "step").unlink()
+    assert abs(put_native_key(cluster, "other") / 1e6 - time.time()) < 60

@@ -41,6 +41,11 @@ Status CheckBatchSupport(const ClusterMap& map, const WriteRequest& request) {
           "batches, routed keys and garbage keys need cluster version 3; run `kaskade finish-upgrade`"};
 }
 
+bool MayUseTimeFloor(const WriteRequest& request) {
+  return request.kind == EntryKind::kDelete || request.batch ||
+         request.metadata.find(kMonotonicTimeMetadataName) != std::string::npos;
+}
+
 }  // namespace
 
 WriteOperation::WriteOperation(ClientContext& context, TimePoint deadline, WriteRequest&& request,
@@ -52,6 +57,8 @@ void WriteOperation::Advance() {
     if (const Status status = CheckBatchSupport(context_.map, request_); !status.ok()) return Fail(status);
     request_.header.group = context_.map.GetGroupOfKey(request_.key);
     request_.issued_unix_us = context_.group_clocks.GetUnixMicroseconds(request_.header.group);
+    if (MayUseTimeFloor(request_) && context_.map.HasVersion(ClusterVersion::kServersAfter030))
+      request_.client_unix_us = context_.clock.unix_us;
     query_time_ = start_time_ = context_.clock.now;
   }
   if (!request_.blob_holders.empty()) {

@@ -161,9 +161,9 @@ void WriteEvaluator::FillEntry(WriteRequest& request, std::optional<RequestId> b
       if (!garbage_key.empty()) garbage_keys.emplace_back(garbage_key);
     }
     if (record->kind == EntryKind::kDelete) {
-      record->modified_unix_us = AssignModificationTime(*record, previous);
+      record->modified_unix_us = AssignModificationTime(request, *record, previous);
     } else if (record->modified_unix_us == 0) {
-      put_unix_us = std::max(put_unix_us, AssignModificationTime(*record, previous));
+      put_unix_us = std::max(put_unix_us, AssignModificationTime(request, *record, previous));
     }
   }
   for (ObjectRecord* record : records) {
@@ -180,18 +180,20 @@ void WriteEvaluator::FillEntry(WriteRequest& request, std::optional<RequestId> b
   }
 }
 
-ObjectRecord WriteEvaluator::MakeTombstone(std::string key) {
-  ObjectRecord record{.kind = EntryKind::kDelete, .key = std::move(key)};
-  record.modified_unix_us = AssignModificationTime(record, FindRecord(record.key));
+ObjectRecord WriteEvaluator::MakeTombstone(const WriteRequest& request) {
+  ObjectRecord record{.kind = EntryKind::kDelete, .key = request.key};
+  record.modified_unix_us = AssignModificationTime(request, record, FindRecord(record.key));
   return record;
 }
 
-uint64_t WriteEvaluator::AssignModificationTime(const ObjectRecord& record,
+uint64_t WriteEvaluator::AssignModificationTime(const WriteRequest& request, const ObjectRecord& record,
                                                 const std::optional<ObjectRecord>& previous) {
   NodeContext& context = replica_.context;
   if (record.kind == EntryKind::kPut && !RequiresMonotonicTime(record.metadata)) return context.clock.unix_us;
+  // Only a second clock can tell whether this one is behind, or an earlier one was ahead.
+  const uint64_t now_unix_us = std::max(context.clock.unix_us, request.client_unix_us ? *request.client_unix_us : 0);
   const uint64_t previous_unix_us =
-      previous ? previous->modified_unix_us : LoadTimeFloor(context.store, replica_.group, context.clock.unix_us);
+      previous ? previous->modified_unix_us : LoadTimeFloor(context.store, replica_.group, now_unix_us);
   // A tombstone only passes the time of the deleted version on to the key's next put.
   if (record.kind == EntryKind::kDelete) return previous_unix_us;
   return previous ? context.modification_clock.AssignTime(replica_.group, record.key, previous_unix_us)

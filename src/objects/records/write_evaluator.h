@@ -36,14 +36,15 @@ class WriteEvaluator {
   // Sets the records and the payload or the `blob` of `entry`, which will have `position`. Moves those from `request`.
   void FillEntry(WriteRequest& request, std::optional<RequestId> blob, LogPosition position, LogEntry& entry);
 
-  // Returns a delete of `key`, without a position.
-  ObjectRecord MakeTombstone(std::string key);
+  // Returns a delete of `request.key`, without a position.
+  ObjectRecord MakeTombstone(const WriteRequest& request);
 
  private:
   bool IsConditionTrue(const KeyCondition& condition, std::string_view key) const;
   bool IsUnchangedSince(const std::optional<ObjectRecord>& record, Version version) const;
   // `previous` is the newest record of the key. It is needed only by a delete and by kMonotonicTimeMetadataName.
-  uint64_t AssignModificationTime(const ObjectRecord& record, const std::optional<ObjectRecord>& previous);
+  uint64_t AssignModificationTime(const WriteRequest& request, const ObjectRecord& record,
+                                  const std::optional<ObjectRecord>& previous);
 
   Replica& replica_;
 };

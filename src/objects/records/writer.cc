@@ -196,7 +196,7 @@ void Writer::AppendWrite(PeerId client, WriteRequest&& request, std::optional<Re
                                       : evaluator_.EvaluateConditions(request);
   // Rule Q: a quarantine may hold a put of this key that the restart has lost, and a restore must not undo this delete.
   if (result == StatusCode::kNotFound && replica_.row().lineage != 0 && !IsRetainedKey(request.key))
-    replicator_.Append({.record = evaluator_.MakeTombstone(request.key)});
+    replicator_.Append({.record = evaluator_.MakeTombstone(request)});
   if (result == StatusCode::kOk && evaluator_.IsInvalidMove(request, blob)) result = StatusCode::kConditionFailed;
   LogEntry entry{.record = {.kind = EntryKind::kRefusal},
                  .request = request.request,

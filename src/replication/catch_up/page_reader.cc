@@ -148,7 +148,8 @@ bool PageReader::MayReplyBeQueued() const {
 }
 
 void HandleTimeFloor(Replica& replica, const TimeFloorNotice& notice) {
-  RaiseTimeFloor(replica.context.store, replica.group, notice.unix_us, replica.context.clock.unix_us);
+  const TombstoneTimes times{notice.unix_us, notice.leading_unix_us ? *notice.leading_unix_us : 0};
+  RaiseTimeFloors(replica.context.store, replica.group, times, replica.context.clock.unix_us);
   replica.time_floor_tag = std::max(replica.time_floor_tag, notice.tag);
 }
 

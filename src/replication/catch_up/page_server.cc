@@ -12,8 +12,11 @@ namespace kaskade {
 namespace {
 
 void SendTimeFloor(Replica& replica, Member receiver, const CatchUpReply& page) {
-  const uint64_t unix_us = LoadTimeFloor(replica.context.store, replica.group, replica.context.clock.unix_us);
-  replica.Send(receiver, TimeFloorNotice{page.header, page.tag, unix_us});
+  const TombstoneTimes times = LoadTimeFloors(replica.context.store, replica.group, replica.context.clock.unix_us);
+  TimeFloorNotice notice{page.header, page.tag, times.plausible_unix_us};
+  if (times.highest_unix_us > notice.unix_us && replica.context.map.HasVersion(ClusterVersion::kServersAfter030))
+    notice.leading_unix_us = times.highest_unix_us;
+  replica.Send(receiver, std::move(notice));
 }
 
 // Returns nothing if `replica` cannot be a source now. The first index always fits `max_payload_bytes`.

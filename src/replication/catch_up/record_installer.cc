@@ -9,7 +9,6 @@
 #include "replication/catch_up/page_server.h"
 #include "replication/catch_up/skip_mark.h"
 #include "store/salvaged_position.h"
-#include "store/time_floor.h"
 #include "store/unproven_versions.h"
 
 namespace kaskade {
@@ -79,14 +78,13 @@ bool RecordInstaller::OmitTombstone(const ObjectRecord& record, LogIndex source_
   if (log.FindUncommitted(record.key) != nullptr || store.Lookup(replica_.group, record.key)) return false;
   KASKADE_COVER("catch-up: omit a tombstone");
   omitted_index_ = std::max(omitted_index_, index);
-  if (IsPlausibleTimeFloor(record.modified_unix_us, replica_.context.clock.unix_us))
-    omitted_unix_us_ = std::max(omitted_unix_us_, record.modified_unix_us);
+  omitted_times_.AddTime(record.modified_unix_us, replica_.context.clock.unix_us);
   return true;
 }
 
 bool RecordInstaller::PurgeOmittedTombstones(GroupSnapshot& snapshot) {
   if (omitted_index_ == 0 || KASKADE_PLANTED_BUG("omit_tombstones_without_horizon")) return false;
-  RaiseTimeFloor(replica_.context.store, replica_.group, omitted_unix_us_, replica_.context.clock.unix_us);
+  RaiseTimeFloors(replica_.context.store, replica_.group, omitted_times_, replica_.context.clock.unix_us);
   snapshot.purge_horizon = std::max(snapshot.purge_horizon, omitted_index_);
   return true;
 }

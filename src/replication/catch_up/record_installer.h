@@ -8,6 +8,7 @@
 
 #include "replication/quarantine/drop_guard.h"
 #include "replication/replica.h"
+#include "store/time_floor.h"
 
 namespace kaskade {
 
@@ -63,7 +64,7 @@ class RecordInstaller {
   bool has_skipped_records_ = false;
   LogIndex purge_limit_ = 0;
   LogIndex omitted_index_ = 0;  // The highest index and time among the omitted tombstones.
-  uint64_t omitted_unix_us_ = 0;
+  TombstoneTimes omitted_times_;
   std::optional<DropGuard> drop_guard_;  // From the first page of a rebuild on.
   // The unused blobs at the first skip of the pass, by their release key. No skipped record or entry uses one.
   std::map<std::string, RequestId> releasable_blobs_;

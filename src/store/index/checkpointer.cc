@@ -242,18 +242,17 @@ void Checkpointer::PurgeTombstones(GroupStorage& group, const GroupChanges& chan
   header.purged_through = std::min({changes.purged_through, group.lowest_new_tombstone - 1, horizon});
   if (changes.tombstones.empty()) return;
   const uint64_t now_unix_us = ReadSystemClock().unix_us;
-  uint64_t floor_unix_us = 0;
+  TombstoneTimes times;
   std::vector<std::string_view> keys;
   for (const RecordPointer& tombstone : changes.tombstones) {
     group.records.AddFromIndex(tombstone);
     const CachedRecord* current = group.records.Find(tombstone->key());
     if (current == nullptr || current->kind != EntryKind::kDelete || current->index > horizon) continue;
     keys.push_back(tombstone->key());
-    const uint64_t unix_us = current->Parse().modified_unix_us;
-    if (IsPlausibleTimeFloor(unix_us, now_unix_us)) floor_unix_us = std::max(floor_unix_us, unix_us);
+    times.AddTime(current->Parse().modified_unix_us, now_unix_us);
   }
   // The journal keeps this order, so a crash cannot lose a tombstone together with its time.
-  RaiseTimeFloor(*store_, header.id, floor_unix_us, now_unix_us);
+  RaiseTimeFloors(*store_, header.id, times, now_unix_us);
   for (const std::string_view key : keys) state_.EraseRecord(header.id, key);
 }
 
