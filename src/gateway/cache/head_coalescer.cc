@@ -1,5 +1,7 @@
 #include "gateway/cache/head_coalescer.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "base/instrumentation.h"
 
@@ -16,16 +18,21 @@ Task<std::optional<ObjectInfo>> HeadCoalescer::Head(Storage& storage, std::strin
     lock.unlock();
   };
   const std::unique_ptr<KeyState, decltype(remove_caller)> registration(&state, remove_caller);
-  co_return co_await JoinChecks(storage, key, state, lock);
+  co_return co_await JoinChecks(storage, key, shard, state, lock);
 }
 
-Task<std::optional<ObjectInfo>> HeadCoalescer::JoinChecks(Storage& storage, const std::string& key, KeyState& state,
-                                                          std::unique_lock<std::mutex>& lock) {
-  const bool accepts_running_check = state.is_running && KASKADE_PLANTED_BUG("s3_read_shares_earlier_check");
+Task<std::optional<ObjectInfo>> HeadCoalescer::JoinChecks(Storage& storage, const std::string& key, Shard& shard,
+                                                          KeyState& state, std::unique_lock<std::mutex>& lock) {
+  const bool accepts_running_check =
+      !state.checking_executors.empty() && KASKADE_PLANTED_BUG("s3_read_shares_earlier_check");
   const uint64_t first_valid_number = state.started_number + (accepts_running_check ? 0 : 1);
   while (state.result_number < first_valid_number) {
-    if (!state.is_running) co_return co_await RunCheck(storage, key, state, lock);
-    SharedCondition::Wait wait(state.check_end, lock, storage.GetExecutor());
+    Executor& executor = storage.GetExecutor();
+    if (state.checking_executors.empty() || (std::ranges::count(state.checking_executors, &executor) == 0 &&
+                                             executor.ReadClock().now >= state.overdue_time)) {
+      co_return co_await RunCheck(storage, key, shard, state, lock);
+    }
+    SharedCondition::Wait wait(state.check_end, lock, executor);
     ThrowIfCancelled(co_await wait);
   }
   KASKADE_COVER("s3_read_shares_check");
@@ -40,11 +47,14 @@ Task<std::optional<ObjectInfo>> HeadCoalescer::JoinChecks(Storage& storage, cons
   co_return result->info;
 }
 
-Task<std::optional<ObjectInfo>> HeadCoalescer::RunCheck(Storage& storage, const std::string& key, KeyState& state,
-                                                        std::unique_lock<std::mutex>& lock) {
+Task<std::optional<ObjectInfo>> HeadCoalescer::RunCheck(Storage& storage, const std::string& key, Shard& shard,
+                                                        KeyState& state, std::unique_lock<std::mutex>& lock) {
   const uint64_t number = ++state.started_number;
   const bool is_shared = state.caller_count > 1 || KASKADE_PLANTED_BUG("s3_read_shares_earlier_check");
-  state.is_running = true;
+  Executor& executor = storage.GetExecutor();
+  const TimePoint start_time = executor.ReadClock().now;
+  state.overdue_time = start_time + shard.check_timeout.GetDelay();
+  state.checking_executors.push_back(&executor);
   lock.unlock();
   std::optional<ObjectInfo> info;
   std::shared_ptr<const CheckResult> result;
@@ -58,9 +68,14 @@ Task<std::optional<ObjectInfo>> HeadCoalescer::RunCheck(Storage& storage, const 
   } catch (...) {
     failure = std::current_exception();
   }
+  const Duration latency = executor.ReadClock().now - start_time;
   lock.lock();
-  state.is_running = false;
-  if (result) std::tie(state.result, state.result_number) = std::pair(std::move(result), number);
+  if (!failure) shard.check_timeout.AddSample(latency);
+  state.checking_executors.erase(std::ranges::find(state.checking_executors, &executor));
+  if (number == state.started_number) state.overdue_time = TimePoint::min();
+  if (result && number > state.result_number) {
+    std::tie(state.result, state.result_number) = std::pair(std::move(result), number);
+  }
   state.check_end.NotifyAll();
   if (failure) std::rethrow_exception(failure);
   co_return info;

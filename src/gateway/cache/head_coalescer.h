@@ -2,19 +2,22 @@
 
 #include <array>
 #include <atomic>
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <unordered_map>
 
+#include "client/routing/adaptive_delay.h"
 #include "gateway/runtime/shared_condition.h"
 #include "gateway/storage.h"
 
 namespace kaskade::gateway {
 
-// Lets concurrent reads of one key, on any of a gateway's threads, share their version checks. At most one check of a
-// key is in flight, and a call takes only the result of one that started after the call. So each is linearizable.
+// Lets concurrent reads of one key, on any of a gateway's threads, share their version checks. A call takes only the
+// result of a check that started after the call, so each is linearizable. One check of a key is in flight, unless it is
+// overdue: its thread may be paused, so each other thread may then start one, which also serves the earlier calls.
 // Thread-safe.
 class HeadCoalescer {
  public:
@@ -37,7 +40,8 @@ class HeadCoalescer {
     size_t caller_count = 0;
     uint64_t started_number = 0;
     uint64_t result_number = 0;
-    bool is_running = false;
+    TimePoint overdue_time = TimePoint::min();  // Of the latest check, until it ends.
+    boost::container::small_vector<const Executor*, 2> checking_executors;
     std::shared_ptr<const CheckResult> result;
     SharedCondition check_end;
   };
@@ -45,12 +49,13 @@ class HeadCoalescer {
   struct alignas(64) Shard {
     std::mutex mutex;
     std::unordered_map<std::string, KeyState> keys;  // Those with callers.
+    AdaptiveDelay check_timeout{ClientCoreOptions().read_hedge_delay};
   };
 
   // Both require that `lock` holds the mutex of the shard of `key`, and may release it.
-  static Task<std::optional<ObjectInfo>> RunCheck(Storage& storage, const std::string& key, KeyState& state,
-                                                  std::unique_lock<std::mutex>& lock);
-  Task<std::optional<ObjectInfo>> JoinChecks(Storage& storage, const std::string& key, KeyState& state,
+  static Task<std::optional<ObjectInfo>> RunCheck(Storage& storage, const std::string& key, Shard& shard,
+                                                  KeyState& state, std::unique_lock<std::mutex>& lock);
+  Task<std::optional<ObjectInfo>> JoinChecks(Storage& storage, const std::string& key, Shard& shard, KeyState& state,
                                              std::unique_lock<std::mutex>& lock);
 
   std::array<Shard, kShardCount> shards_;

@@ -125,6 +125,30 @@ TEST_F(ObjectCacheTest, HeadsShareOnlyChecksThatStartLater) {
   EXPECT_EQ(client_.read_counts.at("clip") + cache_.heads.GetSharedCount(), 2000);
 }
 
+TEST_F(ObjectCacheTest, CheckOfAPausedThreadDelaysNoOtherThread) {
+  PutPayload("clip", 1);
+  FakeClient paused_client;  // Its object is absent, as before the put.
+  Storage paused_storage(paused_client, paused_client);
+  int found_count = 0;
+  const auto read_once = [&](Storage& storage) -> Task<> {
+    const std::optional<ObjectInfo> info = co_await cache_.heads.Head(storage, "clip");
+    found_count += static_cast<int>(info.has_value());
+  };
+  const Duration elapsed = client_.ReadClock().now - paused_client.ReadClock().now;
+  paused_client.AdvanceTime(elapsed);
+  StartDetached(read_once(paused_storage));
+  StartDetached(read_once(storage_));
+  client_.RunSteps();
+  EXPECT_EQ(found_count, 0);
+  client_.AdvanceTime(2s);
+  StartDetached(read_once(storage_));
+  client_.RunSteps();
+  EXPECT_EQ(found_count, 2);
+  EXPECT_EQ(client_.read_counts.at("clip"), 1);
+  paused_client.RunSteps();
+  EXPECT_EQ(found_count, 2);
+}
+
 TEST_F(ObjectCacheTest, FailedCheckFailsOnlyItsCaller) {
   PutPayload("clip", 1);
   client_.is_unavailable = [&](const std::string& key) { return client_.read_counts.at(key) <= 2; };
