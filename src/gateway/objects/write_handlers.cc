@@ -6,6 +6,7 @@
 #include "gateway/request_memory.h"
 #include "gateway/request_options.h"
 #include "gateway/responses.h"
+#include "gateway/runtime/fair_queue.h"
 #include "gateway/runtime/request_scope.h"
 
 namespace kaskade::gateway {
@@ -180,6 +181,7 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
   std::vector<DeleteResult> results(objects.size());
   RequestScope* scope = co_await CurrentScope();
   const auto delete_object = [&](size_t index) -> Task<> {
+    co_await FairTurn(FlowKind::kListedKey, FairQueue::kListedKeyCost);
     try {
       results[index] = co_await DeleteListedObject(context, objects[index].children);
       if (scope != nullptr) scope->RecordProgress();
@@ -187,7 +189,7 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
       errors[index] = error;
     }
   };
-  // All start at once, so they share the nodes' syncs, and an unavailable group delays only its own keys.
+  // None waits for another to end, so they share the nodes' syncs, and an unavailable group delays only its own keys.
   const std::array<std::vector<size_t>, 2> steps = PlanDeletes(objects);
   for (const std::vector<size_t>& indexes : steps) {
     const auto delete_planned_object = [&](size_t position) { return delete_object(indexes[position]); };

@@ -14,7 +14,7 @@
 namespace kaskade::gateway {
 
 // Each access key has one flow of each kind.
-enum class FlowKind : uint8_t { kRequest, kPayload, kCachedPayload, kCount };
+enum class FlowKind : uint8_t { kRequest, kPayload, kCachedPayload, kListedKey, kCount };
 
 // Shares one gateway thread among access keys, by deficit round robin (journal/s3-fair-queue.md). A round is one batch
 // of the thread's event loop, and admits a bounded amount of work. So batches stay short, and a flow that uses less
@@ -34,6 +34,7 @@ class FairQueue {
  public:
   // Work is counted in bytes of payload. A request without them takes about as long as this many.
   static constexpr int64_t kRequestCost = int64_t{64} * 1024;
+  static constexpr int64_t kListedKeyCost = kRequestCost / 8;  // For each key of a request that has many.
   static constexpr int64_t kRoundCost = 16 * kRequestCost;
   // For this time after a request, those of other access keys are queued.
   static constexpr Duration kContentionTime = 5s;
