@@ -58,7 +58,7 @@ class ClientContext {
   uint64_t GetStartedCount() const { return hot_groups.GetReadCount() + last_request_sequence_; }
   size_t GetRunningCount() const { return GetOperationCount() - admission_.GetQueuedCount(); }
 
-  bool RefuseNewRequest() const { return admission_.RefuseNewRequest(); }
+  bool RefuseNewRequest(RequestCategory category) const { return admission_.RefuseNewRequest(category); }
   void RecordBusyTime(Duration time) { admission_.RecordBusyTime(time); }
   void RecordReadSize(size_t size) { admission_.RecordReadSize(size); }
   TransferScheduler& GetTransferScheduler(RequestKind kind) { return admission_.GetTransferScheduler(kind); }

@@ -63,7 +63,7 @@ class ClientCoreImpl final : public ClientCore {
   }
 
   void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) override {
-    if (!AcceptLoad(done)) return;
+    if (!AcceptLoad(RequestCategory::kPut, done)) return;
     const TimePoint deadline = context_->ComputeDeadline();
 
     Result<WriteRequest> request = MakeWriteRequest(EntryKind::kPut, std::move(key), options);
@@ -89,7 +89,7 @@ class ClientCoreImpl final : public ClientCore {
   }
 
   void Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) override {
-    if (!AcceptLoad(done)) return;
+    if (!AcceptLoad(RequestCategory::kDelete, done)) return;
     Result<WriteRequest> request =
         MakeWriteRequest(EntryKind::kDelete, std::move(key), {{}, condition, std::move(batch)});
     if (!request.ok()) return context_->DeferCallback(std::move(done), request.status());
@@ -171,8 +171,8 @@ class ClientCoreImpl final : public ClientCore {
  private:
   // Fails the request if the client sheds load.
   template <typename Done>
-  bool AcceptLoad(Done& done) {
-    if (!context_->RefuseNewRequest()) return true;
+  bool AcceptLoad(RequestCategory category, Done& done) {
+    if (!context_->RefuseNewRequest(category)) return true;
     // The status is made late, so that no more than one exists at a time.
     context_->Defer([done = std::move(done)] {
       done(Status(StatusCode::kUnavailable,
@@ -181,11 +181,11 @@ class ClientCoreImpl final : public ClientCore {
     return false;
   }
 
-  // Fails the request unless `key` is valid and AcceptLoad holds.
+  // Fails a read unless `key` is valid and AcceptLoad holds.
   template <typename Done>
   bool AcceptKey(const std::string& key, Done& done) {
     Status status = ValidateKey(key);
-    if (status.ok()) return AcceptLoad(done);
+    if (status.ok()) return AcceptLoad(RequestCategory::kRead, done);
     context_->DeferCallback(std::move(done), std::move(status));
     return false;
   }

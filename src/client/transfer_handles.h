@@ -74,6 +74,9 @@ class DownloadHandle final : public Download {
   void WaitForData(Callback<Result<Bytes>> done) {
     handle_.Update([&](DownloadOperation& download) { download.WaitForData(std::move(done)); });
   }
+  void SetStallHandler(std::function<void()> handler) {
+    handle_.Update([&](DownloadOperation& download) { download.SetStallHandler(std::move(handler)); });
+  }
   bool HasWrongChecksum() const { return handle_.GetOperation().HasWrongChecksum(); }
 
  private:

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from cluster.client_programs import compile_client
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.processes import kill_child, read_peak_memory_bytes
 from promises.faults import apply_faults, send_signal
 
@@ -102,7 +102,7 @@ def test_waiting_puts_do_not_fail_those_of_another_group(start_cluster, start_cl
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("a stalled get keeps its buffer's reservation", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_stalled_gets_do_not_block_one_of_another_group(start_cluster, start_client, has_trigger):
     """The clips take the whole share of buffers of 1 GiB. The control has a higher limit."""
     cluster = start_cluster(nodes=9, groups=36)
@@ -126,7 +126,7 @@ def test_stalled_gets_do_not_block_one_of_another_group(start_cluster, start_cli
     assert_promise(failure_count == 0 and latency_s < 10, (failure_count, latency_s))
 
 
-@parametrize_trigger(mark_known_issue("the first chunk of a download has no reservation"))
+@pytest.mark.parametrize("has_trigger", [True, pytest.param(False, marks=pytest.mark.long)])
 def test_open_downloads_stay_within_the_memory_limit(start_cluster, start_client, has_trigger):
     """The control opens 100 downloads."""
     cluster = start_cluster(nodes=3, groups=4)

@@ -32,6 +32,13 @@ AdmissionControl::AdmissionControl(const Clock& clock, const ClientCoreOptions& 
       credit_percent_(size_t{100} * options.hedge_burst),
       update_time_(clock.now) {}
 
+// A category with a short queue starts in time within its own share.
+bool AdmissionControl::RefuseNewRequest(RequestCategory category) const {
+  const size_t max_length = window_.GetMaxQueueLength();
+  return queue_length_ >= max_length &&
+         kCategoryShareDivisor * categories_[static_cast<size_t>(category)].queue_length >= max_length;
+}
+
 void AdmissionControl::Submit(AdmissionTicket& ticket, const RequestDescription& request) {
   UpdateWindow();
   const auto [first_lane, is_new] = first_lane_indexes_.try_emplace(request.group, lanes_.size());
@@ -39,10 +46,9 @@ void AdmissionControl::Submit(AdmissionTicket& ticket, const RequestDescription&
   ticket.group_ = request.group;
   ticket.lane_index_ = first_lane->second + static_cast<uint32_t>(request.kind);
   ticket.payload_size_ = static_cast<uint32_t>(request.payload_size);
-  using Category = AdmissionTicket::Category;
-  ticket.category_ = request.kind == RequestKind::kRead ? Category::kRead
-                     : request.is_delete                ? Category::kDelete
-                                                        : Category::kPut;
+  ticket.category_ = request.kind == RequestKind::kRead ? RequestCategory::kRead
+                     : request.is_delete                ? RequestCategory::kDelete
+                                                        : RequestCategory::kPut;
   ticket.is_sampled_ = !request.is_urgent;
   ticket.paused_time_ = pause_meter_.GetPausedTime();
   ticket.arrival_time_ = clock_.now;
@@ -58,6 +64,7 @@ void AdmissionControl::Submit(AdmissionTicket& ticket, const RequestDescription&
   MarkQueued(ticket);
   ticket.is_in_lane_ = false;
   GetCategory(ticket).queue.push_back(ticket);
+  ++GetCategory(ticket).queue_length;
   ++queue_length_;
   queue_size_ += EstimateMemory(ticket);
 }
@@ -396,6 +403,7 @@ void AdmissionControl::Detach(AdmissionTicket& ticket) {
     --queued_count_;
     queued_size_ -= EstimateMemory(ticket);
     if (std::exchange(ticket.is_in_lane_, true)) return;
+    --GetCategory(ticket).queue_length;
     --queue_length_;
     queue_size_ -= EstimateMemory(ticket);
     return;

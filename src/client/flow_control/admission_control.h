@@ -16,6 +16,9 @@
 
 namespace kaskade {
 
+// The part of the common queue in which a request waits. Full disks refuse puts for seconds, but serve deletes.
+enum class RequestCategory : uint8_t { kRead, kPut, kDelete, kCount };
+
 struct RequestDescription {
   RequestKind kind = RequestKind::kRead;
   GroupId group = 0;
@@ -43,8 +46,6 @@ class AdmissionTicket {
   enum class State : uint8_t { kUnsubmitted, kQueued, kRunning };
   // The part of the window that a running request uses.
   enum class Share : uint8_t { kNew, kBacklog, kLane, kProbe, kCount };
-  // The part of the common queue in which it waits. Full disks refuse puts for seconds, but serve deletes.
-  enum class Category : uint8_t { kRead, kPut, kDelete, kCount };
 
   using Hook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
@@ -65,7 +66,7 @@ class AdmissionTicket {
   uint32_t cost_ = 0;
   State state_ = State::kUnsubmitted;
   Share share_ = Share::kNew;
-  Category category_ = Category::kRead;
+  RequestCategory category_ = RequestCategory::kRead;
   bool is_sampled_ = true;    // Whether its latency shows the load.
   bool was_refused_ = false;  // During this lease.
   bool has_reply_ = false;    // Since its last message.
@@ -93,7 +94,7 @@ class AdmissionControl {
   TransferScheduler& GetTransferScheduler(RequestKind kind) { return transfer_schedulers_[static_cast<size_t>(kind)]; }
 
   // Call before a caller's request is created. Returns whether it must fail at once.
-  bool RefuseNewRequest() const { return queue_length_ >= window_.GetMaxQueueLength(); }
+  bool RefuseNewRequest(RequestCategory category) const;
   void RecordBusyTime(Duration time) { window_.RecordBusyTime(time, clock_.now); }
   PauseMeter& GetPauseMeter() { return pause_meter_; }
 
@@ -188,7 +189,8 @@ class AdmissionControl {
   };
 
   struct CategoryState {
-    TicketList queue;         // In the order of arrival.
+    TicketList queue;  // In the order of arrival.
+    size_t queue_length = 0;
     size_t running_cost = 0;  // Without probes.
   };
 
@@ -239,7 +241,7 @@ class AdmissionControl {
   PauseMeter pause_meter_{clock_};
   RequestWindow window_;
   std::array<TransferScheduler, 2> transfer_schedulers_;
-  std::array<CategoryState, static_cast<size_t>(AdmissionTicket::Category::kCount)> categories_;
+  std::array<CategoryState, static_cast<size_t>(RequestCategory::kCount)> categories_;
   size_t queue_length_ = 0;  // Of the common queue.
   size_t queue_size_ = 0;    // Its part of `queued_size_`.
   std::vector<Lane> lanes_;

@@ -60,6 +60,16 @@ TEST_F(AdmissionControlTest, ReadsAndDeletesPassAQueueOfPuts) {
   EXPECT_EQ(AdmitAll(), (std::vector{21, 20, 8}));
 }
 
+TEST_F(AdmissionControlTest, FloodOfDeletesShedsNoReads) {
+  for (GroupId group = 0; group < 20; ++group) Submit({.kind = RequestKind::kWrite, .group = group, .is_delete = true});
+  for (int count = 0; count < 20; ++count) {
+    clock_.now += 1s;
+    admission_.RecordBusyTime(1s);
+  }
+  EXPECT_TRUE(admission_.RefuseNewRequest(RequestCategory::kDelete));
+  EXPECT_FALSE(admission_.RefuseNewRequest(RequestCategory::kRead));
+}
+
 TEST_F(AdmissionControlTest, PauseOfTheClientEndsNoLease) {
   AdmissionTicket& ticket = Submit();
   admission_.GetPauseMeter().RecordPollDeadline(clock_.now + 10ms);
@@ -296,7 +306,7 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
 
   void StartRequest() {
     AdmissionControl& client = clients_[random_() % clients_.size()];
-    if (client.RefuseNewRequest()) return void(++summary_.refused_count);
+    if (client.RefuseNewRequest(RequestCategory::kRead)) return void(++summary_.refused_count);
     Request& request = requests_.emplace_back();
     request.client = &client;
     request.arrival_time = clock_.now;

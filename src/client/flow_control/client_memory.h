@@ -42,6 +42,7 @@ class ClientMemory {
   const std::shared_ptr<ByteBudget> object_buffers;  // Of the gets that span several chunks.
   const std::shared_ptr<ByteBudget> read_ahead;      // Chunks of downloads for which no call waits yet.
   const size_t max_window_size;                      // For the replies in flight to one client: of reads; of transfers.
+  std::atomic<size_t> buffer_waiter_count = 0;       // The gets that wait for `object_buffers`.
   const std::shared_ptr<RowPageCache> row_pages = std::make_shared<RowPageCache>();
 
  private:

@@ -18,9 +18,21 @@ struct Collection {
   ObjectBufferPool::Buffer buffer;
   size_t filled_size = 0;
   size_t retry_count = 0;
+  bool has_yielded_memory = false;
 };
 
 void StartCollection(const std::shared_ptr<Collection>& collection);
+void ReserveAndStartCollection(const std::shared_ptr<Collection>& collection);
+
+// The get of a group that does not answer must not block those of others. It starts again once bytes arrive.
+void YieldMemoryIfAwaited(Collection& collection) {
+  if (!collection.reservation || collection.context.lock()->memory->buffer_waiter_count == 0) return;
+  collection.buffer.populator = {};  // It must end before the memory is freed.
+  collection.buffer = {};
+  collection.filled_size = 0;
+  collection.reservation = nullptr;
+  collection.has_yielded_memory = true;
+}
 
 // If intact chunks add up to a wrong checksum, each voter in turn is asked for the whole payload.
 bool RetryWithNextVoter(const std::shared_ptr<Collection>& collection) {
@@ -36,6 +48,9 @@ bool RetryWithNextVoter(const std::shared_ptr<Collection>& collection) {
 void ReadNextChunk(const std::shared_ptr<DownloadHandle>& download, const std::shared_ptr<Collection>& collection) {
   download->Read([download, collection](Result<Bytes> data) {
     const Callback<Result<Object>>& done = collection->done;
+    if ((data.ok() || download->HasWrongChecksum()) && std::exchange(collection->has_yielded_memory, false)) {
+      return ReserveAndStartCollection(collection);
+    }
     if (download->HasWrongChecksum() && RetryWithNextVoter(collection)) return;
     if (!data.ok()) return done(data.status());
     if (data->size() == collection->range.length) return done(Object{download->GetInfo(), *std::move(data)});
@@ -59,7 +74,10 @@ void StartCollection(const std::shared_ptr<Collection>& collection) {
   collection->outcome.data.reset();
   const Result<std::shared_ptr<DownloadHandle>> download =
       OpenDownload(collection->context.lock(), std::move(outcome), collection->range, /*is_restartable=*/true);
-  download.ok() ? ReadNextChunk(*download, collection) : collection->done(download.status());
+  if (!download.ok()) return collection->done(download.status());
+  // The pending Read owns the collection.
+  if (collection->reservation) (*download)->SetStallHandler([&state = *collection] { YieldMemoryIfAwaited(state); });
+  ReadNextChunk(*download, collection);
 }
 
 // Waits for the reservation of a collection, behind those that came earlier.
@@ -68,7 +86,9 @@ class BufferWait final : public ClientOperation {
   BufferWait(ClientContext& context, std::shared_ptr<Collection> collection)
       : ClientOperation(context, context.ComputeDeadline()), collection_(std::move(collection)) {
     context.buffer_queue.push_back(ticket_);
+    ++memory_->buffer_waiter_count;
   }
+  ~BufferWait() override { --memory_->buffer_waiter_count; }
 
   bool HandleDisconnect(NodeId /*node*/) override { return false; }
 
@@ -94,8 +114,19 @@ class BufferWait final : public ClientOperation {
   }
 
   std::shared_ptr<Collection> collection_;
+  const std::shared_ptr<ClientMemory> memory_ = context_.memory;
   TransferTicket ticket_{this};
 };
+
+void ReserveAndStartCollection(const std::shared_ptr<Collection>& collection) {
+  const std::shared_ptr<ClientContext> context = collection->context.lock();
+  if (context->buffer_queue.empty())
+    collection->reservation = context->memory->object_buffers->TryReserve(collection->range.length);
+  if (collection->reservation) return StartCollection(collection);
+  KASKADE_COVER("client_get_waits_for_memory");
+  collection->outcome.data.reset();
+  context->StartOperation(std::make_shared<BufferWait>(*context, collection));
+}
 
 }  // namespace
 
@@ -112,13 +143,7 @@ void CollectDownload(const std::shared_ptr<ClientContext>& context, ReadOutcome&
                      Callback<Result<Object>> done) {
   range = ClipRange(range, outcome.record.size);
   auto collection = std::make_shared<Collection>(Collection{context, std::move(outcome), range, std::move(done)});
-  if (range.length <= context->options.chunk_size) return StartCollection(collection);
-  if (context->buffer_queue.empty())
-    collection->reservation = context->memory->object_buffers->TryReserve(range.length);
-  if (collection->reservation) return StartCollection(collection);
-  KASKADE_COVER("client_get_waits_for_memory");
-  collection->outcome.data.reset();
-  context->StartOperation(std::make_shared<BufferWait>(*context, std::move(collection)));
+  range.length <= context->options.chunk_size ? StartCollection(collection) : ReserveAndStartCollection(collection);
 }
 
 }  // namespace kaskade

@@ -23,6 +23,8 @@ constexpr size_t kMaxLateTagCount = 16;  // Of one piece.
 constexpr Duration kLossDelay = 4s;
 // How long the holders of a replaced version get to answer, and an outdated map to show those that have restarted.
 constexpr Duration kReplacementDelay = 10s;
+// A caller that reads at once, also from another thread, does so within this time of opening its download.
+constexpr Duration kFirstReadTimeout = 10ms;
 constexpr std::string_view kRestoreHint =
     "if its write has lost it, `kaskade restore-previous` restores the value before that write";
 
@@ -75,6 +77,7 @@ void DownloadOperation::WaitForData(Callback<Result<Bytes>> done) {
   if (!error_.ok()) return context_.DeferCallback(std::move(done), error_);
   done_ = std::move(done);
   consumes_ = false;
+  first_read_deadline_ = kNever;
   deadline_ = context_.ComputeDeadline();
 }
 
@@ -113,6 +116,8 @@ void DownloadOperation::Advance() {
   DeliverData();
   if (abandoned_ && !done_) Stop();
   if (!IsRunning()) return;
+  if (IsDue(first_read_deadline_)) ReserveUnreadPiece();
+  if (done_ && stall_handler_) ReportStall();
   const bool was_idle = HasAllPieces();
   if (was_idle) progress_time_ = context_.clock.now;
   BalanceSource();
@@ -122,6 +127,23 @@ void DownloadOperation::Advance() {
   if (HasAllPieces()) return;
   SendRequests();
   RefreshMapIfStuck(progress_time_);
+}
+
+// The piece that WaitForData has fetched counts as read ahead while no call takes it. Without room, Read fetches it
+// again.
+void DownloadOperation::ReserveUnreadPiece() {
+  first_read_deadline_ = kNever;
+  Piece& piece = pieces_.front();
+  if (!piece.reservation) piece.reservation = context_.memory->read_ahead->TryReserve(piece.range.length);
+  if (piece.reservation) return;
+  next_offset_ = piece.range.offset;
+  pieces_.clear();
+}
+
+void DownloadOperation::ReportStall() {
+  const GroupRow& row = GetRow();
+  if (std::ranges::none_of(row.voters, [&](Member voter) { return IsVoterAnswering(voter, row); })) stall_handler_();
+  IsDue(context_.clock.now + (kMaxSilence / 2));
 }
 
 // A download keeps its source unless another voter is clearly less loaded, since that one may have to read its disk.
@@ -174,6 +196,8 @@ void DownloadOperation::DeliverData() {
       return Fail({StatusCode::kCorrupted, "the object does not match its checksum"});
     }
   }
+  // Nodes keep only a blob for its readers once it is replaced.
+  if (!consumes_ && !pieces_.empty() && record_.blob) first_read_deadline_ = context_.clock.now + kFirstReadTimeout;
   deadline_ = kNever;
   context_.DeferCallback(std::exchange(done_, nullptr), std::move(data));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -22,6 +23,8 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   void Read(Callback<Result<Bytes>> done);
   // Like Read, but leaves the bytes for the next Read.
   void WaitForData(Callback<Result<Bytes>> done);
+  // Has `handler` called repeatedly while a call is pending and no voter answers. It must not use the download.
+  void SetStallHandler(std::function<void()> handler) { stall_handler_ = std::move(handler); }
   // Stops the download unless a call is pending.
   void Abandon();
   // Whether it failed because intact chunks add up to another checksum than the object's.
@@ -50,6 +53,8 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   void BalanceSource();
   void AddPieces();
   void DeliverData();
+  void ReserveUnreadPiece();
+  void ReportStall();
   uint64_t CountRequestedBytes() const;
   bool IsSourceOverdue();
   bool IsOvertaken() const;
@@ -97,7 +102,9 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   TimePoint keep_alive_time_;
   bool is_checking_version_ = false;
 
+  std::function<void()> stall_handler_;
   Callback<Result<Bytes>> done_;
+  TimePoint first_read_deadline_ = kNever;  // Set from the end of WaitForData until the next call.
   bool consumes_ = false;
   bool abandoned_ = false;
   Status error_;
