@@ -175,18 +175,20 @@ class FailureArbiterImpl final : public FailureArbiter {
 
   void AssignDomains() {
     std::map<std::string_view, uint32_t> rack_indexes;
-    used_count_ = up_count_ = 0;
+    used_count_ = 0;
+    up_nodes_.clear();
     for (const NodeRecord& record : map_.nodes) {
       if (record.address.empty()) continue;
       rack_indexes.try_emplace(record.rack, rack_indexes.size());
       ++used_count_;
-      up_count_ += record.up ? 1 : 0;
     }
     const bool has_few_racks = rack_indexes.size() <= kWitnessCount;
     std::set<uint32_t> up_domains;
     for (NodeId node = 0; node < nodes_.size(); ++node) {
       nodes_[node].domain = has_few_racks ? node : rack_indexes[map_.nodes[node].rack];
-      if (map_.nodes[node].up) up_domains.insert(nodes_[node].domain);
+      if (!map_.nodes[node].up) continue;
+      up_nodes_.push_back(node);
+      up_domains.insert(nodes_[node].domain);
     }
     required_witness_count_ = up_domains.size() > kWitnessCount ? kWitnessCount : 1;
   }
@@ -256,7 +258,7 @@ class FailureArbiterImpl final : public FailureArbiter {
 
   void HandleReport(NodeId reporter, const FailureReport& report) {
     // A node that is marked down is probably on the wrong side of a partition, unless most nodes are down.
-    const bool may_report = nodes_[reporter].evidence.up || 2 * up_count_ <= used_count_;
+    const bool may_report = nodes_[reporter].evidence.up || 2 * up_nodes_.size() <= used_count_;
     std::vector<NodeId> suspects;
     for (const Suspicion& suspicion : report.suspicions) {
       if (suspicion.node >= nodes_.size() || suspicion.node == reporter) continue;
@@ -313,7 +315,7 @@ class FailureArbiterImpl final : public FailureArbiter {
       if (!state.suspects.empty() && check_time_ >= state.report_expiry) ReplaceSuspects(node, {});
       refusing_count += state.evidence.up && state.evidence.IsRefusing() ? 1 : 0;
     }
-    are_all_refusing_ = refusing_count == up_count_;
+    are_all_refusing_ = refusing_count == up_nodes_.size();
     const TimePoint overdue_time = GetOverdueTime();
     heard_count_ =
         std::ranges::count_if(nodes_, [&](const NodeState& state) { return state.heard_time >= overdue_time; });
@@ -352,7 +354,7 @@ class FailureArbiterImpl final : public FailureArbiter {
       return nodes_[witness].evidence.reports.size() < evidence.reports.size();
     };
     if (CountWitnesses(node, {}, options_.partition_timeout + extension, has_fewer_reporters) < kWitnessCount ||
-        3 * up_count_ <= 2 * used_count_) {
+        3 * up_nodes_.size() <= 2 * used_count_) {
       return Verdict::kNone;
     }
     KASKADE_COVER("liveness.verdict_partitioned");
@@ -427,13 +429,13 @@ class FailureArbiterImpl final : public FailureArbiter {
       return true;
     };
     for (const Report& report : evidence.reports) add_domain(report.reporter);
-    const size_t attempt_count = std::min(kMaxRecruitAttempts, nodes_.size());
+    const size_t attempt_count = std::min(kMaxRecruitAttempts, up_nodes_.size());
     for (size_t attempt = 0; attempt < attempt_count && domains.size() < kWitnessCount; ++attempt) {
-      recruit_cursor_ = (recruit_cursor_ + 1) % nodes_.size();
-      const NodeState& recruit = nodes_[recruit_cursor_];
-      if (!recruit.evidence.up || recruit.domain == nodes_[suspect].domain || !add_domain(recruit_cursor_)) continue;
+      recruit_cursor_ = (recruit_cursor_ + 1) % up_nodes_.size();
+      const NodeId recruit = up_nodes_[recruit_cursor_];
+      if (nodes_[recruit].domain == nodes_[suspect].domain || !add_domain(recruit)) continue;
       KASKADE_COVER("liveness.witness_recruited");
-      network_.Send(MakeNodePeer(recruit_cursor_), SuspicionHint{suspect});
+      network_.Send(MakeNodePeer(recruit), SuspicionHint{suspect});
     }
   }
 
@@ -446,11 +448,11 @@ class FailureArbiterImpl final : public FailureArbiter {
 
   std::vector<NodeState> nodes_;
   size_t used_count_ = 0;
-  size_t up_count_ = 0;
+  std::vector<NodeId> up_nodes_;
   size_t required_witness_count_ = kWitnessCount;  // 1 while only two domains have nodes that are up.
   bool is_deferring_ = false;
   bool is_echoing_ = false;
-  NodeId recruit_cursor_ = 0;
+  size_t recruit_cursor_ = 0;  // An index in `up_nodes_`.
 
   // Of the latest CheckNodes.
   TimePoint check_time_;

@@ -19,6 +19,8 @@ constexpr Duration kPollTimePerNode = 200us;
 constexpr Duration kStartTimeout = 2s;
 constexpr Duration kStartTimePerNode = 2ms;
 
+ptrdiff_t CountUpNodes(const ClusterMap& map) { return std::ranges::count_if(map.nodes, &NodeRecord::up); }
+
 // Returns the index of the newest change in the voter's log, or a higher one.
 LogIndex GetNewestIndex(const FeedStatus& status) {
   LogIndex index = status.required_index;
@@ -202,7 +204,7 @@ void ChangeOperation::HandleStoredReplies() {
 void ChangeOperation::AdvanceStart() {
   ChangeStreamState& state = *state_;
   if (start_deadline_ == kNever) {
-    start_deadline_ = context_.clock.now + kStartTimeout + (kStartTimePerNode * context_.map.nodes.size());
+    start_deadline_ = context_.clock.now + kStartTimeout + (kStartTimePerNode * CountUpNodes(context_.map));
     SendPolls();
   }
   const auto has_target = [](const auto& item) { return item.second.target.has_value(); };
@@ -243,7 +245,7 @@ void ChangeOperation::RescanGroupsWithoutStart() {
 
 void ChangeOperation::SendPolls() {
   const ClusterMap& map = context_.map;
-  const Duration interval = std::max<Duration>(kMinPollInterval, kPollTimePerNode * map.nodes.size());
+  const Duration interval = std::max<Duration>(kMinPollInterval, kPollTimePerNode * CountUpNodes(map));
   state_->next_poll_time = context_.clock.now + interval;
   IsDue(state_->next_poll_time);
   state_->nodes.resize(std::max(state_->nodes.size(), map.nodes.size()));
