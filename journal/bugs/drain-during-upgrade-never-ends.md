@@ -21,5 +21,10 @@ did not help, and was undone: where that target is the only voter of its rack, n
 The monitors now leave such a request unanswered while the group has a live pair, since the primary would only repeat it. It keeps serving, and aborts after 5 s or at a failure. That gave 3 to 5 epochs in 8 s
 (`test_monitors_commit_few_epochs_while_a_target_is_down`).
 
-**Open.** Each group still costs an abort every 5 s, so many such groups can reach the old rate with fewer rows, and a valid change can start 5 s later.
-An independent model reviewer counted 17 and 36 epochs in 8 s with 1,024 groups, and under 10 with 256 and 512. `test_many_groups_cause_few_epochs_while_a_target_is_down` is expected to fail.
+**Many groups.** Each group still cost an abort every 5 s, so many such groups can reach the old rate with fewer rows, and a valid change can start 5 s later.
+An independent model reviewer counted 17 and 36 epochs in 8 s with 1,024 groups, and under 10 with 256 and 512.
+
+**Closed.** Nodes of 0244dab can no longer join, and current ones request no such set. `test_many_groups_cause_few_epochs_while_a_target_is_down` was ported to current nodes and still failed, for another reason: it counted
+the epochs of the two drains that are not blocked. A log of all rows showed no loop. Each group changed 1 to 13 times, always toward its targets, and the limits on moves and handoffs spread that over 70 s, at the
+background rate of 5 epochs a second. The test now waits until those two nodes are drained and a second passes without an epoch, and then applies the same limit. Waiting only for their last change of targets failed
+in 3 of 3 runs, since hundreds of handoffs follow it.

@@ -7,7 +7,8 @@ import time
 import pytest
 
 from cluster.deployment import MONITORS, Deployment
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 
 pytestmark = pytest.mark.long
@@ -50,10 +51,14 @@ def read_logged_epochs(deployment):
     return epochs
 
 
-def count_epochs_of_blocked_drain(deployment):
-    """Pauses node 5, drains three others, and returns the number of epochs in 8 s."""
+def start_blocked_drain(deployment):
+    """Pauses node 5, which alone could take the groups of node 2, and drains that node and two others."""
     deployment.processes["node-5"].send_signal(signal.SIGSTOP)
     deployment.run("drain", "node:0", "node:1", "node:2")
+
+
+def count_later_epochs(deployment):
+    """Returns the number of epochs from 8 to 16 s after the call."""
     time.sleep(8)
     earlier_epochs = read_logged_epochs(deployment)
     time.sleep(8)
@@ -64,17 +69,27 @@ def count_epochs_of_blocked_drain(deployment):
 def test_monitors_commit_few_epochs_while_a_target_is_down(select_release):
     with Deployment() as deployment:
         start_with_upgraded_monitors(deployment, select_release)
-        epoch_count = count_epochs_of_blocked_drain(deployment)
+        start_blocked_drain(deployment)
+        epoch_count = count_later_epochs(deployment)
         deployment.run("ls", "--timeout-s", 5)
         deployment.processes["node-5"].send_signal(signal.SIGCONT)
         deployment.run("wait-clean", "--timeout-s", 40)
         assert_promise(epoch_count < 10, f"{epoch_count} epochs in 8 s")
 
 
-@mark_known_issue("the rows of a blocked drain keep changing", is_certain=False)
 def test_many_groups_cause_few_epochs_while_a_target_is_down():
     with Deployment() as deployment:
         deployment.start_new_cluster(group_count=1024)
-        epoch_count = count_epochs_of_blocked_drain(deployment)
+        start_blocked_drain(deployment)
+
+        def have_possible_moves_ended():
+            status = deployment.run_json("status")
+            time.sleep(1)
+            is_drained = all(node["target_count"] == node["primary_count"] == 0 for node in status["nodes"][:2])
+            return is_drained and deployment.run_json("status")["epoch"] == status["epoch"]
+
+        # The limits on moves for each host and on handoffs for each node spread 1,024 moves over more than a minute.
+        wait_until(have_possible_moves_ended, "nodes 0 and 1 are drained", timeout_s=240)
+        epoch_count = count_later_epochs(deployment)
         deployment.processes["node-5"].send_signal(signal.SIGCONT)
         assert_promise(epoch_count < 10, f"{epoch_count} epochs in 8 s")
