@@ -40,9 +40,7 @@ void RecordCommitProofs(StoreState& state, const GroupStorage& group, const Grou
   CommitProofs& proofs = state.commit_proofs;
   if (state.truncated_groups.erase(group.header.id) != 0 || group.IsDamaged()) {
     state.has_unsaved_proofs = state.context.has_background_event = true;
-    // No request follows the last result, so the dropped ones behind it were replaced. A lineage may have others.
-    if (next.lineage == 0 && !next.results.empty() && next.results.back().position.term < next.applied.term)
-      proofs.AddPosition(group.header.id, {next.applied.term, next.results.back().position.index + 1});
+    proofs.AddTermEnds(group.header.id, next);
   }
   proofs.AddSnapshot(group.header.id, group.header.snapshot);
   proofs.AddSnapshot(group.header.id, next);

@@ -31,6 +31,16 @@ void CommitProofs::AddSnapshot(GroupId group, const GroupSnapshot& snapshot) {
   }
 }
 
+void CommitProofs::AddTermEnds(GroupId group, const GroupSnapshot& snapshot) {
+  for (size_t index = 0; index < snapshot.results.size(); ++index) {
+    const LogPosition end = snapshot.results[index].position;
+    const LogPosition next =
+        index + 1 < snapshot.results.size() ? snapshot.results[index + 1].position : snapshot.applied;
+    // A lineage may have started from an unfinished copy, whose last records have no results.
+    if (end.term >= snapshot.lineage && end.term < next.term) AddPosition(group, {next.term, end.index + 1});
+  }
+}
+
 void CommitProofs::LimitTermCount(GroupId group, size_t count) {
   auto first = committed_ranges_.lower_bound({group, 0});
   for (size_t size = std::distance(first, committed_ranges_.upper_bound({group, UINT64_MAX})); size > count; --size)

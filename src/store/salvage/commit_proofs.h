@@ -22,6 +22,9 @@ class CommitProofs {
   void AddOperation(const JournalOperation& operation);
   void AddSnapshot(GroupId group, const GroupSnapshot& snapshot);
   void AddPosition(GroupId group, LogPosition position);
+  // Records that the requests after the last result of each term in `snapshot` are discarded. The results must be
+  // those of a whole snapshot, which omit no term that has a committed request.
+  void AddTermEnds(GroupId group, const GroupSnapshot& snapshot);
 
   // Keeps the newest `count` terms of `group`.
   void LimitTermCount(GroupId group, size_t count);
