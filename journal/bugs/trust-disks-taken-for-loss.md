@@ -25,7 +25,8 @@ A read of a suspended document takes 1 s longer. Groups that never restarted sen
 
 **What remains.**
 
-- If the command is killed after its epoch, or a group does not serve within its timeout, that group counts as after `declare-lost`. The second case prints a warning. A release by the command of 0.3.0 counts so too, except for texts of 0.3.0.
+- If the command is killed after its epoch, or a group does not serve within its timeout, that group counts as after `declare-lost` until the command runs again. The second case prints a warning.
+  From cluster version 4 the monitors keep each released group's lineage and the one before it, about 25 bytes a group, and every run writes the records that are missing (`tests/s3/test_interrupted_trust_disks.py`). A release by the command of 0.3.0 counts so too, except for texts of 0.3.0.
 - A falsely confirmed `trust-disks` can bring back a deleted policy, and lets an upload whose completion it has lost expire with its parts.
 - A text of 0.3.0 returns if `declare-lost` takes a later change from every replica that had it.
 - After `declare-lost` of most groups, the first put of each document still needs all 9 groups.

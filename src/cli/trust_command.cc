@@ -95,21 +95,48 @@ std::string FormatAssumptions(const Waits& waits) {
                      waits.groups.size(), fmt::join(waits.awaited_nodes, ", "), kAssumptions);
 }
 
-// Tells the gateways that `lineage` has lost no write. `map` is from before the release.
-Status RecordRelease(const AdminSession& session, const std::string& config_path, const ClusterMap& map,
-                     const ReleasePlan& plan, Epoch lineage) {
-  if (plan.groups.empty() || !map.HasVersion(ClusterVersion::kUpgradedClients)) return {};  // No group-local keys.
-  std::vector<gateway::ReleasedGroup> groups(plan.groups.size());
-  std::ranges::transform(plan.groups, groups.begin(), [&](const GroupRelease& release) {
+// Tells the gateways that `releases` have lost no write. `map` may be older than a split of their groups.
+Status WriteReleaseRecords(const AdminSession& session, const std::string& config_path, const ClusterMap& map,
+                           const std::vector<ReleasedLineage>& releases) {
+  if (releases.empty() || !map.HasVersion(ClusterVersion::kUpgradedClients)) return {};  // No group-local keys.
+  std::vector<gateway::ReleasedGroup> groups(releases.size());
+  std::ranges::transform(releases, groups.begin(), [&](const ReleasedLineage& release) {
     return gateway::ReleasedGroup{.hash = uint64_t{GetGroupRange(map, release.group).first} << 32,
-                                  .previous_lineage = map.groups[release.group].lineage};
+                                  .lineage = release.lineage,
+                                  .previous_lineage = release.previous_lineage};
   });
   const Result<std::unique_ptr<GatewaySession>> gateway_session = GatewaySession::Open(config_path, session.timeout);
   KASKADE_RETURN_IF_ERROR(gateway_session.status());
   return CatchS3Error([&] {
-    (*gateway_session)->Run(gateway::WriteReleaseRecords((*gateway_session)->GetStorage(), groups, lineage));
+    (*gateway_session)->Run(gateway::WriteReleaseRecords((*gateway_session)->GetStorage(), groups));
     return Status();
   });
+}
+
+// Records the release of `plan`, which has started `lineage`. `map` is from before it.
+Status RecordRelease(const AdminSession& session, const std::string& config_path, const ClusterMap& map,
+                     const ReleasePlan& plan, Epoch lineage) {
+  std::vector<ReleasedLineage> releases;
+  if (map.HasVersion(ClusterVersion::kServersAfter030)) {
+    // The monitors also know of an earlier release that was not recorded.
+    const Result<json> reply = session.CallMonitor({{"command", "releases"}});
+    KASKADE_RETURN_IF_ERROR(reply.status());
+    releases = ParseReleases(*reply);
+    std::erase_if(releases, [&](const ReleasedLineage& release) { return release.lineage != lineage; });
+  } else {
+    for (const GroupRelease& release : plan.groups)
+      releases.push_back({release.group, lineage, map.groups[release.group].lineage});
+  }
+  return WriteReleaseRecords(session, config_path, map, releases);
+}
+
+// Completes the records that an interrupted command has left out. Requires: no group waits.
+Status RecordAllReleases(const AdminSession& session, const std::string& config_path) {
+  const Result<ClusterMap> map = session.GetMap();
+  if (!map.ok() || !map->HasVersion(ClusterVersion::kServersAfter030)) return map.status();
+  const Result<json> reply = session.CallMonitor({{"command", "releases"}});
+  KASKADE_RETURN_IF_ERROR(reply.status());
+  return WriteReleaseRecords(session, config_path, *map, ParseReleases(*reply));
 }
 
 // Confirms `waits` with the nodes themselves, and commits the release.
@@ -117,11 +144,10 @@ Status ReleaseWaits(const AdminSession& session, const std::string& config_path,
   const Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
   for (const GroupId group : waits.groups) KASKADE_RETURN_IF_ERROR(FindLeaf(*map, group).status());
-  std::set<NodeId> absent_nodes;  // Without those that run on another store than the awaited one.
+  std::set<NodeId> absent_nodes;  // Without those that run on a damaged store, or another than the awaited one.
   for (const GroupId group : waits.groups) {
     for (const Member voter : map->groups[group].voters) {
-      if (waits.awaited_nodes.contains(voter.node) && (map->IsCurrent(voter) || !map->GetNode(voter.node).up))
-        absent_nodes.insert(voter.node);
+      if (waits.awaited_nodes.contains(voter.node) && !map->GetNode(voter.node).up) absent_nodes.insert(voter.node);
     }
   }
   if (const auto node = session.client.FindRunningNode({absent_nodes.begin(), absent_nodes.end()})) {
@@ -138,7 +164,7 @@ Status ReleaseWaits(const AdminSession& session, const std::string& config_path,
   if (const Status status = RecordRelease(session, config_path, *map, *plan, reply->at("epoch")); !status.ok()) {
     fmt::print(stderr,
                "warning: not every group has recorded its release, so S3 bucket policies, CORS rules and lifecycle "
-               "rules may have to be put again: {}\n",
+               "rules may be out of force; run the command again, or put them again: {}\n",
                status.message());
   }
   if (plan->damaged_groups.empty()) return {};
@@ -196,6 +222,8 @@ Status TrustDisks(const AdminSession& session, const std::string& config_path, c
     return MakeError(StatusCode::kUnavailable, "{} groups are unavailable, but {}; see `kaskade status`",
                      waits->unavailable_group_count, kNoWaitsMessage);
   }
+  if (!options.is_dry_run && waits->IsEmpty())
+    KASKADE_RETURN_IF_ERROR(RecordAllReleases(session, config_path).AddContext("recording earlier releases"));
   if (options.is_dry_run || waits->IsEmpty()) {
     session.PrintResult(result, (*plan ? "the map can change again, and " : "") + FormatAssumptions(*waits));
     return {};
@@ -207,6 +235,8 @@ Status TrustDisks(const AdminSession& session, const std::string& config_path, c
   const Result<std::set<GroupId>> groups = ReleaseAllWaits(session, config_path, *waits);
   KASKADE_RETURN_IF_ERROR(groups.status());
   result["groups"] = *groups;
+  if (const Status status = RecordAllReleases(session, config_path); !status.ok())
+    fmt::print(stderr, "warning: not every release is recorded; run the command again: {}\n", status.message());
   session.PrintResult(result, fmt::format("{} waiting groups released", groups->size()));
   return {};
 }

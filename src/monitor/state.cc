@@ -46,7 +46,7 @@ struct Format3Record {
 };
 
 // A later release adds contents as further tags. A monitor refuses a record with a tag that it does not know.
-enum class SectionTag : uint32_t { kWitnesses = 1, kOverrideEpoch = 2 };
+enum class SectionTag : uint32_t { kWitnesses = 1, kOverrideEpoch = 2, kReleases = 3 };
 
 struct Section {
   SectionTag tag = SectionTag::kWitnesses;
@@ -94,6 +94,11 @@ std::optional<EpochRecord> DecodeFormat4(std::string_view input) {
       if (record.override_epoch == 0) return std::nullopt;
       continue;
     }
+    if (section.tag == SectionTag::kReleases) {
+      record.releases = Decode<std::vector<ReleasedLineage>>(section.value).value_or(std::vector<ReleasedLineage>());
+      if (record.releases.empty()) return std::nullopt;
+      continue;
+    }
     record.witnesses = Decode<WitnessSet>(section.value);
     if (section.tag != SectionTag::kWitnesses || !record.witnesses) return std::nullopt;
   }
@@ -105,13 +110,17 @@ std::string EncodeFormat4(const EpochRecord& record, CompactDelta delta) {
   std::vector<Section> sections;
   if (record.witnesses) sections.push_back({SectionTag::kWitnesses, Encode(*record.witnesses)});
   if (record.override_epoch != 0) sections.push_back({SectionTag::kOverrideEpoch, Encode(record.override_epoch)});
+  if (!record.releases.empty()) sections.push_back({SectionTag::kReleases, Encode(record.releases)});
   return Encode(
       Format4Record{record.format, record.leader_index, std::move(delta), record.ledgers, record.gaps, sections});
 }
 
 // Returns the snapshot of `state` without its delta.
 EpochRecord MakeSnapshotWithoutMap(const MonitorState& state) {
-  EpochRecord snapshot{.leader_index = state.leader_index, .gaps = state.gaps, .override_epoch = state.override_epoch};
+  EpochRecord snapshot{.leader_index = state.leader_index,
+                       .gaps = state.gaps,
+                       .override_epoch = state.override_epoch,
+                       .releases = state.releases};
   for (NodeId node = 0; node < state.ledgers.size(); ++node) snapshot.ledgers.push_back({node, state.ledgers[node]});
   if (state.HasWitnesses()) {
     snapshot.format = kEpochFormat;
@@ -182,6 +191,7 @@ bool MonitorState::ApplyRecord(const EpochRecord& record) {
   for (const LedgerChange& change : record.ledgers) ledgers.at(change.node) = change.ledger;
   if (record.witnesses) witnesses = *record.witnesses;
   if (record.delta.base_epoch == 0 || record.override_epoch != 0) override_epoch = record.override_epoch;
+  if (record.delta.base_epoch == 0 || !record.releases.empty()) releases = record.releases;
   leader_index = record.leader_index;
   return true;
 }

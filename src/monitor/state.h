@@ -61,6 +61,8 @@ struct NodeLedger {
   bool out_while_down = false;  // The monitor, not an operator, cleared `in`; it sets it again when the node returns.
   bool is_joining = false;      // It is new, and becomes `in` once no other new node has booted for a while.
   // Formats 1 and 2 lack the following.
+  // Rule Q, from cluster version 4: the epoch in which the current store has returned after it was given up.
+  Extension<Epoch> return_epoch;
   std::vector<FormerStore> former_stores;  // Those that rows may still name.
   Extension<DiskProfile> disk;             // From cluster version 3.
 
@@ -85,6 +87,15 @@ struct EpochGap {
   bool operator==(const EpochGap&) const = default;
 };
 
+// A lineage that `trust-disks` has started in `group`. Its descendants inherit it.
+struct ReleasedLineage {
+  GroupId group = 0;
+  Epoch lineage = 0;
+  Epoch previous_lineage = 0;  // The latest earlier one that no such entry has described.
+
+  bool operator==(const ReleasedLineage&) const = default;
+};
+
 // One epoch, or with `delta.base_epoch` 0 the whole state.
 struct EpochRecord {
   uint32_t format = kEpochFormatWithoutWitnesses;
@@ -94,7 +105,8 @@ struct EpochRecord {
   std::vector<EpochGap> gaps;  // Only in a snapshot. Format 1 lacks the field.
   // Format 4 stores each of the following in a tagged section, if it has changed.
   std::optional<WitnessSet> witnesses;
-  Epoch override_epoch = 0;  // 0 if it has not changed.
+  Epoch override_epoch = 0;               // 0 if it has not changed.
+  std::vector<ReleasedLineage> releases;  // Empty if they have not changed.
 };
 
 std::string EncodeEpochRecord(const EpochRecord& record);
@@ -106,9 +118,10 @@ struct MonitorState {
   ClusterMap map;
   std::vector<NodeLedger> ledgers;  // One for each of `map.nodes`.
   uint32_t leader_index = kNoMonitor;
-  std::vector<EpochGap> gaps;  // The latest few thousand, in epoch order.
-  WitnessSet witnesses;        // Rule E1: they certify the successor of this state.
-  Epoch override_epoch = 0;    // Rule E5: of the latest override at cluster version 4, or 0.
+  std::vector<EpochGap> gaps;             // The latest few thousand, in epoch order.
+  WitnessSet witnesses;                   // Rule E1: they certify the successor of this state.
+  Epoch override_epoch = 0;               // Rule E5: of the latest override at cluster version 4, or 0.
+  std::vector<ReleasedLineage> releases;  // From cluster version 4. At most one for each group.
 
   bool IsSkipped(Epoch epoch) const;
   // Whether the state is at `epoch`, or follows it as far as its gaps show. Each leader commits a run of consecutive

@@ -16,14 +16,15 @@ uint64_t GetLossLineage(FenceValue record, uint64_t lineage) {
 
 }  // namespace
 
-Task<> WriteReleaseRecords(Storage& storage, std::vector<ReleasedGroup> groups, uint64_t lineage) {
+Task<> WriteReleaseRecords(Storage& storage, std::vector<ReleasedGroup> groups) {
   BucketFences records(storage, kReleaseNamePrefix);
   std::exception_ptr failure;
   const auto write_record = [&](size_t index) -> Task<> {
     const ReleasedGroup group = groups[index];
     try {
       const FenceValue previous = co_await records.ReadFence(std::string(), group.hash);
-      const FenceValue value{.lineage = lineage, .count = GetLossLineage(previous, group.previous_lineage)};
+      if (previous.lineage >= group.lineage) co_return;
+      const FenceValue value{.lineage = group.lineage, .count = GetLossLineage(previous, group.previous_lineage)};
       co_await records.WriteFence(std::string(), group.hash, previous, value);
     } catch (const S3Error&) {
       failure = std::current_exception();

@@ -163,6 +163,7 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
     return send_report(std::move(health));
   }
   if (command == "status") return send_report(DescribeCluster(view_));
+  if (command == "releases") return SendReply(caller, DescribeReleases(view_.log.GetState()));
   if (command == "explain") {
     const Result<GroupId> group = FindLeaf(view_.GetMap(), request.at("group"));
     return group.ok() ? send_report(ExplainGroup(view_, *group)) : SendReply(caller, group.status());

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -54,6 +55,30 @@ Status RestartWithoutAbsentVoter(EpochBuilder& builder, const GroupRelease& rele
   return {};
 }
 
+// Returns the entries of the leaves that are still in a released lineage.
+std::map<GroupId, ReleasedLineage> ListCurrentReleases(const MonitorState& state) {
+  std::map<GroupId, ReleasedLineage> releases;
+  for (const ReleasedLineage& release : state.releases) {
+    for (const GroupId leaf : state.map.groups.ListLeaves(release.group)) {
+      if (state.map.groups[leaf].lineage == release.lineage)
+        releases[leaf] = {leaf, release.lineage, release.previous_lineage};
+    }
+  }
+  return releases;
+}
+
+void RecordReleases(EpochBuilder& builder, const std::vector<GroupId>& groups) {
+  const MonitorState& base = builder.GetBase();
+  if (groups.empty() || !base.map.HasVersion(ClusterVersion::kServersAfter030)) return;
+  std::map<GroupId, ReleasedLineage> releases = ListCurrentReleases(base);
+  for (const GroupId group : groups) {
+    const ReleasedLineage first{.group = group, .previous_lineage = base.map.groups[group].lineage};
+    releases.try_emplace(group, first).first->second.lineage = builder.GetEpoch();
+  }
+  const auto entries = std::views::values(releases);
+  builder.SetReleases({entries.begin(), entries.end()});
+}
+
 std::map<NodeId, std::vector<GroupId>> ListGroupsByLiveVoter(const ClusterMap& map,
                                                              const std::vector<GroupId>& groups) {
   std::map<NodeId, std::vector<GroupId>> groups_by_node;
@@ -72,15 +97,19 @@ Result<ReleasePlan> PlanRelease(const ClusterMap& map, const std::vector<GroupId
   ReleasePlan plan{.epoch = map.epoch};
   for (const GroupId group : groups) {
     const GroupRow& row = map.groups.at(group);
-    if (map.CountLiveVoters(row) != GetBlockingSetSize(row)) {
-      return MakeError(StatusCode::kConditionFailed, "group {} no longer has exactly one absent voter", group);
-    }
     std::vector<GroupInspection> copies;
     for (const Member voter : row.voters) {
       if (!map.IsLive(voter)) continue;
       Result<GroupInspection> copy = FindWaitingCopy(replies, group, row, voter);
       KASKADE_RETURN_IF_ERROR(copy.status());
       copies.push_back(*std::move(copy));
+    }
+    // Rule O: without an absent voter, the group waits for a damaged copy that is newer than the others.
+    const auto newest = std::ranges::max_element(
+        copies, {}, [](const GroupInspection& copy) { return std::pair(copy.last, copy.lineage != kDamagedLineage); });
+    if (copies.size() == row.voters.size() && newest->lineage == kDamagedLineage) copies.erase(newest);
+    if (copies.size() != GetBlockingSetSize(row)) {
+      return MakeError(StatusCode::kConditionFailed, "group {} no longer has exactly one absent voter", group);
     }
     const auto is_damaged = [&](const GroupInspection& copy) {
       return copy.lineage == kDamagedLineage ||
@@ -133,6 +162,21 @@ ReleasePlan ParseReleaseRequest(const nlohmann::json& request) {
   return plan;
 }
 
+nlohmann::json DescribeReleases(const MonitorState& state) {
+  nlohmann::json releases = nlohmann::json::array();
+  for (const auto& [group, release] : ListCurrentReleases(state))
+    releases.push_back(
+        {{"group", group}, {"lineage", release.lineage}, {"previous_lineage", release.previous_lineage}});
+  return {{"releases", releases}};
+}
+
+std::vector<ReleasedLineage> ParseReleases(const nlohmann::json& reply) {
+  std::vector<ReleasedLineage> releases;
+  for (const nlohmann::json& release : reply.at("releases"))
+    releases.push_back({release.at("group"), release.at("lineage"), release.at("previous_lineage")});
+  return releases;
+}
+
 Status ReleaseGroups(EpochBuilder& builder, const WaitingGroupTable& waiting_groups, const ReleasePlan& plan) {
   std::set<NodeId> awaited_nodes;
   std::vector<GroupId> groups;
@@ -143,6 +187,7 @@ Status ReleaseGroups(EpochBuilder& builder, const WaitingGroupTable& waiting_gro
     awaited_nodes.insert(*node);
     groups.push_back(release.group);
   }
+  RecordReleases(builder, groups);
   spdlog::warn("trust-disks in epoch {}: an operator assumes intact disks; groups {} restart without nodes {}",
                builder.GetEpoch(), groups, awaited_nodes);
   return {};

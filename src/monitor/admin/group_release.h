@@ -48,4 +48,8 @@ ReleasePlan ParseReleaseRequest(const nlohmann::json& request);
 // Carries out and logs `plan`. Fails with kConditionFailed if it is outdated; the builder must then be discarded.
 Status ReleaseGroups(EpochBuilder& builder, const WaitingGroupTable& waiting_groups, const ReleasePlan& plan);
 
+// The reply to the command "releases": the leaves whose lineage a release at cluster version 4 has started.
+nlohmann::json DescribeReleases(const MonitorState& state);
+std::vector<ReleasedLineage> ParseReleases(const nlohmann::json& reply);
+
 }  // namespace kaskade

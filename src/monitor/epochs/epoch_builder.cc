@@ -84,6 +84,7 @@ EpochRecord EpochBuilder::MakeRecord() const {
   std::ranges::sort(record.delta.rows, {}, &RowChange::group);
   if (!witnesses_.nodes.empty()) record.format = kEpochFormat;
   if (witnesses_ != base_.witnesses) record.witnesses = witnesses_;
+  record.releases = releases_;
   return record;
 }
 

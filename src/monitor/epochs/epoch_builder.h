@@ -59,6 +59,8 @@ class EpochBuilder {
   void StartTerm(GroupId group, Member primary);
 
   void SetWitnesses(WitnessSet witnesses) { witnesses_ = std::move(witnesses); }
+  // Replaces MonitorState::releases. Requires: cluster version 4, and this epoch edits a row.
+  void SetReleases(std::vector<ReleasedLineage> releases) { releases_ = std::move(releases); }
 
   bool HasChanges() const;
   EpochRecord MakeRecord() const;
@@ -68,6 +70,7 @@ class EpochBuilder {
   ClusterMap next_;  // Without groups.
   std::vector<NodeLedger> ledgers_;
   WitnessSet witnesses_;
+  std::vector<ReleasedLineage> releases_;
   boost::unordered_map<GroupId, GroupRow> edited_rows_;
   std::vector<GroupId> added_roots_;
   std::set<GroupId> split_groups_;
