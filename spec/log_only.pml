@@ -11,6 +11,9 @@
 #ifndef READS
 #define READS 0
 #endif
+#ifndef FORMER
+#define FORMER 0
+#endif
 #define STAND_IN 2
 #define NO_ANSWER 255
 
@@ -151,7 +154,13 @@ inline omit_tombstone(node, source) {
 }
 
 /* The stand-in takes the position of a voter, and no record. */
-#define MAY_JOIN(node, source) (node == STAND_IN && !has_joined && HAS(voters, source) && applied[source] != 0)
+#define MAY_JOIN(node, source)                                                       \
+  (node == STAND_IN && !has_joined && HAS(voters, source) && applied[source] != 0 && \
+   applied[source] >= record[node])
+
+/* Before that, it may have been a member, and keep a record of that time. */
+#define MAY_KEEP(node, source) (FORMER && MAY_JOIN(node, source) && record[source] <= applied[source])
+inline keep_former_record(node, source) { record[node] = record[source] }
 
 inline join_log(node, source) {
   has_joined = true;
@@ -180,6 +189,9 @@ inline read_page(node, source) {
 }
 
 inline install_page() {
+#ifndef DROP_ERASE_UNLISTED
+  record[STAND_IN] = (record[STAND_IN] <= log_only_index -> 0 : record[STAND_IN]);
+#endif
   record[STAND_IN] = MAX(record[STAND_IN], page_record);
 #ifndef DROP_REQUIRED_INDEX
   required_index = page_applied;
@@ -265,6 +277,7 @@ active [4] proctype Member() {
   FOUR_OPTIONS(MAY_CATCH_UP, copy_record)
   FOUR_OPTIONS(MAY_CATCH_UP, catch_up)
   FOUR_OPTIONS(MAY_OMIT, omit_tombstone)
+  FOUR_OPTIONS(MAY_KEEP, keep_former_record)
   FOUR_OPTIONS(MAY_JOIN, join_log)
   FOUR_OPTIONS(MAY_READ_PAGE, read_page)
   :: d_step { EXISTS(node) && applied[node] < last_index -> apply_entry(node); check_copies() }

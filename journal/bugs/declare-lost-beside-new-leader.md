@@ -7,12 +7,11 @@
 **Cause.** A monitor counts the wait for a quorum only while it leads, so a new leader reports a healthy map store for the witness timeout of 1 s. `declare-lost` skipped the override on that one report,
 and then read a map that could not yet have the node down. The logs of that run were not kept; the new test gives the same error without the fix.
 
-**Fix.** If the map has a named node up, the command asks for the override's plan, as `rebuild-map` and `trust-disks` always do. The leader answers that only once it can commit, or knows that it lacks a quorum.
+**Fix.** If the map has a named node up and none of them answers, the command asks for the override's plan, as `rebuild-map` and `trust-disks` always do. The leader answers that only once it can commit, or knows that it lacks a quorum.
 
 **Failed attempts.** A single command after a stop of the leader did not reproduce it: its search for the new leader outlasts that second.
+The first fix asked for the plan also beside a running node. That query certifies an empty epoch, so a refused command changed the map, and `test_bad_arguments_change_nothing` failed.
 
-**Cost.** One more query before the refusal of a running node, and one more read of the map. Not measured.
+**Cost.** One more read of the map, and one more probe of the named nodes if one is up. A refusal for a silent node that is not yet marked down follows an empty epoch. Not measured.
 
 **Test.** `tests/cluster/test_declare_lost_beside_new_leader.py`.
-
-**Reverted, so the bug is open.** With this fix, a `declare-lost` that was refused for a running node committed an epoch, and `test_bad_arguments_change_nothing` failed. Commit 918b941e has the fix and its test.

@@ -32,9 +32,8 @@ At first a replacement superseded every other store of its node, for its whole l
 **Cost.** Availability: if a voter's disk is replaced while another voter cannot prove its own intact, as after a site's power cut, and the new disk is not marked as a replacement, the group needs `declare-lost` or `trust-disks`. It served by itself before, wrongly if a disk had been rolled back.
 `declare-lost` starts a term in each group that still has the lost node as a voter.
 
-**Open.** Generation 0 starts no lineage, so the writes of a given-up disk that returns after all are only `truncated`, as an independent model tester of this fix showed. `declare-lost` should restart a group that reports the wait, as `trust-disks` does. A primary that retains the value before a lost write takes a replaced voter's silence for a denial, and goes on without the copy. The key is then unreadable, never wrong, but `restore-previous` has nothing.
+**Open.** A primary that retains the value before a lost write takes a replaced voter's silence for a denial, and goes on without the copy. The key is then unreadable, never wrong, but `restore-previous` has nothing.
 
 **Tests.** `tests/promises/test_unmounted_voter.py`, `RollbackTest.VoterWhoseNodeHasAnotherStoreIsAwaited`, and the planted bug `empty_disk_ends_wait`. `RollbackTest.VoterWhoseStoreIsGoneIsNotAwaited` asserted the bug; its successor gives the store up first.
 
-**Open, after a salvage.** An independent model tester of this fix damaged an unrelated batch of A instead of unmounting it. `EndWaitsForSupersededStores` gives A up although its salvaged store has the put, and records no evidence of a loss.
-B and C serve the older value, and the put is only `truncated`. Release 0.3.0 does the same. No fix has been tried. `tests/promises/test_salvaged_holder.py` is expected to fail.
+Two later finds, with a salvage and with a given-up disk that returns, have [their own entry](vote-ends-without-report.md).

@@ -107,6 +107,15 @@ SEARCHES = [
     *define_searches(
         "group nodes=4 writes=1 changes=1 new_voters=13 power_cuts=1 boots=3 rollbacks=1 appointments=1", is_long=True
     ),
+    # The only holder of a write that a rollback has lost starts without its disk, salvages it, or is given up.
+    *define_searches(
+        "group writes=1 power_cuts=1 boots=3 rollbacks=1 appointments=1 salvages=1",
+        empty_disk_ends_wait=STALE_READ,
+        newer_damaged_copy_ends_wait="loss_unreported",
+    ),
+    *define_searches(
+        "group writes=1 power_cuts=1 boots=3 rollbacks=1 declarations=1", hide_returned_writes="loss_unreported"
+    ),
     # A fork erases no last copy, and loses no later write.
     *define_searches(
         "group writes=1 crashes=1 boots=2 rollbacks=1 forks=1 appointments=1",

@@ -17,6 +17,7 @@ struct Record {
   uint8_t rank;       // Position in the numeric order of all epochs.
   uint8_t ancestors;  // Mask of records, itself included.
   uint8_t voters, primary, term, version, lineage;
+  uint8_t given_up_nodes;
   uint8_t incarnations[kMaxNodeCount];
   uint8_t boot_counts[kMaxNodeCount];
 };
@@ -30,6 +31,9 @@ struct Log {
 struct Disk {
   Log log;
   uint8_t epoch_mark, boot_count, has_proof, quarantined_writes;
+  uint8_t reported_writes;  // Those of `quarantined_writes` that never expire.
+  uint8_t is_damaged;       // It has its position, but is no source.
+  uint8_t has_returned;     // After it was given up. It only learns the log then.
 };
 
 struct Process {
@@ -56,10 +60,13 @@ enum Budget {
   kPowerCuts,
   kReleases,
   kWipes,
+  kSalvages,
+  kDeclarations,
   kBudgetCount
 };
-constexpr const char* kBudgetNames[] = {"writes",    "appointments", "ballots",    "changes",  "crashes", "boots",
-                                        "rollbacks", "forks",        "power_cuts", "releases", "wipes"};
+constexpr const char* kBudgetNames[] = {"writes", "appointments", "ballots",     "changes",    "crashes",
+                                        "boots",  "rollbacks",    "forks",       "power_cuts", "releases",
+                                        "wipes",  "salvages",     "declarations"};
 
 class GroupModel {
  public:
@@ -88,7 +95,10 @@ class GroupModel {
         ignores_boot_count_(arguments.TakeMutant("ignore_boot_count")),
         keeps_late_history_(arguments.TakeMutant("keep_late_history")),
         erases_other_lineage_(arguments.TakeMutant("erase_other_lineage")),
-        erases_truncated_entries_(arguments.TakeMutant("erase_truncated_entries")) {
+        erases_truncated_entries_(arguments.TakeMutant("erase_truncated_entries")),
+        empty_disk_ends_wait_(arguments.TakeMutant("empty_disk_ends_wait")),
+        damaged_copy_ends_wait_(arguments.TakeMutant("newer_damaged_copy_ends_wait")),
+        hides_returned_writes_(arguments.TakeMutant("hide_returned_writes")) {
     for (int budget = 0; budget < kBudgetCount; ++budget)
       budgets_[budget] = arguments.TakeInteger(kBudgetNames[budget], 0);
   }
@@ -108,7 +118,10 @@ class GroupModel {
 
   const char* FindViolation(const State& state) const {
     if (state.has_decreasing_terms) return "log_terms_decrease";
-    if ((state.acknowledged_writes & ~ListStoredWrites(state)) != 0) return "last_copy_erased";
+    if ((state.acknowledged_writes & ~ListStoredWrites(state, &Disk::quarantined_writes)) != 0)
+      return "last_copy_erased";
+    if (budgets_[kForks] == 0 && (state.acknowledged_writes & ~ListStoredWrites(state, &Disk::reported_writes)) != 0)
+      return "loss_unreported";
     for (int first = 0; first < node_count_; ++first) {
       for (int second = 0; second < first; ++second) {
         const unsigned writes = state.disks[first].log.writes | state.disks[second].log.writes;
@@ -156,7 +169,7 @@ class GroupModel {
   }
   static const Record& GetRow(const State& state, int node) { return state.records[state.processes[node].version]; }
   static bool HasHistory(const State& state, int node) {
-    return state.disks[node].log.lineage == GetRow(state, node).lineage;
+    return state.disks[node].log.lineage == GetRow(state, node).lineage && !state.disks[node].is_damaged;
   }
 
   int GetLogRank(const State& state, int node) const {
@@ -174,10 +187,10 @@ class GroupModel {
     return best;
   }
 
-  unsigned ListStoredWrites(const State& state) const {
+  unsigned ListStoredWrites(const State& state, uint8_t Disk::* quarantine) const {
     unsigned writes = 0;
     for (int node = 0; node < node_count_; ++node)
-      writes |= state.disks[node].log.writes | state.disks[node].quarantined_writes;
+      writes |= state.disks[node].log.writes | state.disks[node].*quarantine;
     return writes;
   }
 
@@ -237,11 +250,14 @@ class GroupModel {
   // Rule Q. The epoch mark precedes each mutation.
   void ReplaceLog(State& state, int node, Log log) const {
     Disk& disk = state.disks[node];
+    disk.is_damaged = 0;
     if (disk.log == log) return;
     const bool is_other_lineage = disk.log.lineage != log.lineage;
     if (is_other_lineage ? !erases_other_lineage_ : !erases_truncated_entries_) {
       disk.quarantined_writes |= disk.log.writes & ~log.writes;
     }
+    if (is_other_lineage || (disk.has_returned && !hides_returned_writes_))
+      disk.reported_writes |= disk.log.writes & ~log.writes;
     disk.log = log;
     const uint8_t version = state.processes[node].version;
     if (GetRank(state, version) > GetRank(state, disk.epoch_mark)) disk.epoch_mark = version;
@@ -283,6 +299,11 @@ class GroupModel {
       end_process(next);
       next.disks[node].has_proof = has_proof;
       visit(next, {"node %d stops; has_proof=%d", node, has_proof});
+    }
+    if (State next = state; !IsRunning(state, node) && TakeBudget(next, kSalvages)) {
+      next.disks[node].is_damaged = 1;
+      next.disks[node].has_proof = 0;
+      visit(next, {"node %d salvages its store", node});
     }
     const unsigned stored_writes = state.disks[node].log.writes | state.disks[node].quarantined_writes;
     if (State next = state; (stored_writes & state.rolled_back_writes) == 0 && TakeBudget(next, kWipes)) {
@@ -333,18 +354,34 @@ class GroupModel {
     if (process.primary != node || process.is_serving || process.term % kBallotCount != 0) return;
     if (GetRank(state, process.term / kBallotCount) < GetRank(state, process.incarnation)) return;
     const unsigned voters = GetRow(state, node).voters;
+    unsigned awaited = voters & ~GetRow(state, node).given_up_nodes;
+    for (int voter = 0; voter < node_count_ && empty_disk_ends_wait_; ++voter) {
+      if (!IsRunning(state, voter)) awaited &= ~(1 << voter);  // Its node may run on an empty directory.
+    }
     for (uint8_t reporters = 1; reporters < 1 << node_count_; ++reporters) {
-      if ((reporters & ~voters) != 0 || !HasBit(reporters, node)) continue;
+      if ((reporters & ~awaited) != 0 || !HasBit(reporters, node)) continue;
       State next = state;
       unsigned reached = 0, with_history = 0, trusted = 0;
       for (int voter = 0; voter < node_count_; ++voter) {
-        if (!HasBit(reporters, voter) || !IsRunning(state, voter) || !DeliverRow(next, node, voter)) continue;
+        if (!HasBit(reporters, voter) || !IsRunning(state, voter) || state.disks[voter].has_returned) continue;
+        if (!DeliverRow(next, node, voter)) continue;
         reached |= 1 << voter;
         with_history |= HasHistory(next, voter) << voter;
         trusted |= (HasHistory(next, voter) && next.processes[voter].is_trusted) << voter;
       }
-      if (reached != reporters || !IsBlockingSet(reporters == voters ? with_history : trusted, voters)) continue;
-      AppendEntry(next, node, next.disks[FindHighestLog(next, with_history)].log, 0);
+      if (reached != reporters || with_history == 0) continue;
+      const uint8_t source = FindHighestLog(next, with_history);
+      unsigned counted = with_history;
+      bool has_all_reports = reporters == awaited;
+      for (int voter = 0; voter < node_count_; ++voter) {
+        const Disk& disk = next.disks[voter];
+        if (!HasBit(reporters, voter) || !disk.is_damaged || disk.log.lineage != GetRow(next, node).lineage) continue;
+        const bool is_newer = GetLogRank(next, voter) > GetLogRank(next, source);
+        counted |= !is_newer << voter;
+        has_all_reports &= !is_newer || damaged_copy_ends_wait_;
+      }
+      if (!IsBlockingSet(has_all_reports ? counted : trusted, voters)) continue;
+      AppendEntry(next, node, next.disks[source].log, 0);
       visit(next, {"node %d peers in the term of epoch %d with node mask %d", node,
                    uint8_t(process.term / kBallotCount), reporters});
     }
@@ -403,6 +440,10 @@ class GroupModel {
         if (!IsRunning(state, third) || !confirmer.is_admitted || confirmer.term != primary.term) continue;
       }
       ReplaceLog(next, member, state.disks[node].log);
+      if (next.disks[member].has_returned) {
+        visit(next, {"node %d replicates to the returned node %d", node, member});
+        continue;
+      }
       follower.is_trusted = follower.has_caught_up = follower.is_admitted = 1;
       next.processes[node].matched_nodes |= 1 << member;
       if (primary.pending_voters != 0 && follower.version == primary.version) {
@@ -436,6 +477,7 @@ class GroupModel {
     record.incarnations[node] = disk.epoch_mark = state.newest_record;
     record.boot_counts[node] = disk.boot_count = std::max(disk.boot_count, record.boot_counts[node]) + 1;
     disk.has_proof = 0;
+    disk.has_returned = HasBit(record.given_up_nodes, node);
     state.processes[node] = {.incarnation = state.newest_record,
                              .version = record.version,
                              .term = record.term,
@@ -471,6 +513,12 @@ class GroupModel {
         if (State next = prepared; HasBit(row.voters, node) && TakeBudget(next, kAppointments)) {
           StartTerm(next, node);
           visit(next, {"epoch %d on base %d appoints node %d", epoch, base, node});
+        }
+        if (State next = prepared; !IsRunning(state, node) && TakeBudget(next, kDeclarations)) {
+          RecordFalseConfirmation(next);
+          next.records[epoch].given_up_nodes |= 1 << node;
+          StartTerm(next, (node + 1) % node_count_);
+          visit(next, {"epoch %d on base %d gives up the disk of node %d", epoch, base, node});
         }
         if (State next = prepared; !IsRunning(state, node) || MustRestart(state, node, base)) {
           if (!TakeBudget(next, kBoots)) continue;
@@ -517,6 +565,7 @@ class GroupModel {
   const uint8_t initial_voters_, new_voters_, rollback_nodes_;
   const bool skips_certification_, trusts_without_proof_, ignores_boot_count_, keeps_late_history_;
   const bool erases_other_lineage_, erases_truncated_entries_;
+  const bool empty_disk_ends_wait_, damaged_copy_ends_wait_, hides_returned_writes_;
   uint8_t budgets_[kBudgetCount];
 };
 

@@ -270,6 +270,11 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
         for (const Member store : ListEndedStores(map, row)) {
           if (Contains(row.voters, store) && store.generation != kLostGeneration) give_up_store(store);
         }
+        const auto is_lost = [&](Member voter) {
+          return Contains(assessment.lost_members, voter) ||
+                 (Contains(lost_nodes, voter.node) && voter.generation != kLostGeneration);
+        };
+        if (std::ranges::any_of(row.voters, is_lost)) assessment.waiting_groups.push_back(group);
       }
       if (FindIncompleteCopy(voters, voters)) {
         suspect_groups[group] = std::move(voters);

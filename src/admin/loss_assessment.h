@@ -33,6 +33,8 @@ struct LossAssessment {
   std::vector<Member> lost_members;
   std::vector<LostGroup> groups;
   std::vector<IncompleteGroup> incomplete_groups;
+  // Rule O: those that have not finished their peering, and will do so without the report of a lost voter.
+  std::vector<GroupId> waiting_groups;
 };
 
 // Finds the groups that have no blocking set once `lost_nodes` are given up, and asks every node that is up for copies

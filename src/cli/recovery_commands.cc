@@ -37,7 +37,7 @@ Status ConfirmLoss(const LossOptions& options) {
 }
 
 json DescribeLoss(const LossAssessment& assessment) {
-  json result = {{"nodes", json::array()}, {"groups", json::array()}};
+  json result = {{"nodes", json::array()}, {"groups", json::array()}, {"waiting_groups", assessment.waiting_groups}};
   for (const Member member : assessment.lost_members) result["nodes"].push_back(member.node);
   for (const LostGroup& lost : assessment.groups) {
     json& group = result["groups"].emplace_back(json{{"group", lost.group}, {"restarts", true}, {"survivor", nullptr}});
@@ -100,7 +100,15 @@ std::string FormatLoss(const LossAssessment& assessment) {
   for (const auto& [group, voter] : assessment.incomplete_groups | std::views::take(kMaxListedGroups)) {
     text += fmt::format("\n  group {}: node {} {}", group, voter.member.node, FormatMissingObjects(voter));
   }
-  if (std::max(assessment.groups.size(), assessment.incomplete_groups.size()) > kMaxListedGroups) {
+  if (!assessment.waiting_groups.empty()) {
+    text += fmt::format(
+        "\n{} groups wait for that data, and MAY LOSE THEIR LAST WRITES if the disk of another voter has lost synced "
+        "writes. If a given-up disk returns, `kaskade quarantine list` names those.\n  groups {}",
+        assessment.waiting_groups.size(),
+        fmt::join(assessment.waiting_groups | std::views::take(kMaxListedGroups), ", "));
+  }
+  if (std::max({assessment.groups.size(), assessment.incomplete_groups.size(), assessment.waiting_groups.size()}) >
+      kMaxListedGroups) {
     text += "\n  ... (--dry-run --json lists all)";
   }
   return text;
@@ -163,7 +171,8 @@ Status ConfirmWithMembers(const AdminSession& session, const ClusterMap& map, co
   };
   const bool lacks_no_more =
       std::ranges::equal(current->groups, assessment.groups, std::less_equal(), get_missing_count, get_missing_count);
-  if (were_all_shown && (lacks_no_more || !was_reviewed) &&
+  const bool has_no_new_wait = std::ranges::includes(assessment.waiting_groups, current->waiting_groups);
+  if (were_all_shown && ((lacks_no_more && has_no_new_wait) || !was_reviewed) &&
       MakeDeclareLostRequest(*current) == MakeDeclareLostRequest(assessment)) {
     return {};
   }
@@ -203,11 +212,16 @@ Result<json> CommitLoss(const AdminSession& session, ClusterMap map, const std::
 // since the loss can be assessed only on a map that has those nodes down.
 Status OverrideQuorumOfLostNodes(const AdminSession& session, const LossOptions& options) {
   const Result<ClusterHealth> health = session.client.GetHealth(session.timeout);
-  if (!health.ok() || health->is_map_store_ok) return health.status();
+  KASKADE_RETURN_IF_ERROR(health.status());
   const Result<ClusterMap> map = session.GetMap(/*allows_outdated_map=*/true);
   KASKADE_RETURN_IF_ERROR(map.status());
   const Result<std::vector<NodeId>> nodes = SelectNodes(*map, options.selectors);
   KASKADE_RETURN_IF_ERROR(nodes.status());
+  // A new leader reports a healthy store until the witness timeout, but answers PlanQuorumOverride only once it knows.
+  // That takes an epoch, so it is asked only if a missing quorum would explain why a silent node is up.
+  const auto is_up = [&](NodeId node) { return map->GetNode(node).up; };
+  if (health->is_map_store_ok && (std::ranges::none_of(*nodes, is_up) || session.client.FindRunningNode(*nodes)))
+    return {};
   const auto is_lost = [&](NodeId node) { return Contains(*nodes, node); };
   const TimePoint deadline = ReadSystemClock().now + session.timeout;
   Result<std::optional<QuorumOverride>> plan = PlanQuorumOverride(session);

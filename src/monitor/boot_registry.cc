@@ -87,7 +87,7 @@ std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) 
   const NodeLedger& ledger = state_.GetLedger(request.node);
   const bool is_same_store = request.store_id == ledger.store_id;
   if (is_same_store && request.boot_count == ledger.boot_count && request.boot_nonce == ledger.boot_nonce) {
-    return BootReply{.outcome = kRegistered, .incarnation = record.incarnation};
+    return BootReply{.outcome = kRegistered, .incarnation = record.incarnation, .return_epoch = ledger.return_epoch};
   }
   if (log_.GetAcceptors().HasOtherHistoryId(MakeNodePeer(request.node))) {
     return BootReply{.outcome = kRefused,

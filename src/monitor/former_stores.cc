@@ -1,10 +1,12 @@
 #include "monitor/former_stores.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/instrumentation.h"
 #include "base/store_id.h"
 #include "map/quorum.h"
+#include "monitor/boot_registry.h"
 
 namespace kaskade {
 namespace {
@@ -77,6 +79,20 @@ bool IsSuperseded(const FormerStore& store, const NodeLedger& ledger) {
          ((store.boot_count & kReplacedStoreFlag) != 0 && store.store_id != ledger.store_id);
 }
 
+void RecordStoreReturn(EpochBuilder& builder, const BootRequest& request) {
+  NodeLedger& ledger = builder.EditLedger(request.node);
+  if (request.store_id == ledger.store_id || !builder.GetBase().map.HasVersion(ClusterVersion::kServersAfter030))
+    return;
+  const auto stores = ledger.former_stores | std::views::reverse;
+  const auto former = std::ranges::find(stores, request.store_id, &FormerStore::store_id);
+  const bool is_former = former != stores.end();
+  if (!is_former && IsRenewedStoreId(request.store_id, ledger.store_id)) return;
+  ledger.return_epoch.reset();
+  if (FindNewestEpoch(request) == 0 || (is_former && !IsSuperseded(*former, ledger))) return;
+  KASKADE_COVER("monitor: a store returns after it was given up");
+  ledger.return_epoch = builder.GetEpoch();
+}
+
 void EndWaitsForSupersededStores(EpochBuilder& builder, const std::map<NodeId, std::vector<GroupId>>& groups_by_node) {
   for (const auto& [node, groups] : groups_by_node) {
     const NodeLedger ledger = builder.GetLedger(node);
@@ -84,9 +100,14 @@ void EndWaitsForSupersededStores(EpochBuilder& builder, const std::map<NodeId, s
       if (!IsSuperseded(store, ledger)) continue;
       for (const GroupId group : groups) {
         const Member voter{node, store.generation};
-        if (!Contains(builder.GetRow(group).voters, voter)) continue;
+        const VoterSet& voters = builder.GetRow(group).voters;
+        if (!Contains(voters, voter)) continue;
         KASKADE_COVER("monitor: a superseded store is no longer awaited");
-        ReplaceMember(builder, group, voter, {node, kLostGeneration});
+        Member successor = builder.GetMember(node);
+        if (!IsRenewedStoreId(ledger.store_id, store.store_id) || Contains(voters, successor))
+          successor.generation = kLostGeneration;
+        if (KASKADE_PLANTED_BUG("renewed_store_ends_wait")) successor.generation = kLostGeneration;
+        ReplaceMember(builder, group, voter, successor);
       }
     }
   }

@@ -32,7 +32,12 @@ void FlagReplacedStores(NodeLedger& ledger);
 // under a renewed store ID, after a salvage or a detected rollback.
 bool IsSuperseded(const FormerStore& store, const NodeLedger& ledger);
 
-// Gives kLostGeneration to each awaited voter whose store is superseded.
+// Rule Q: a group may have continued without the report of a store that was given up or superseded, so an entry that
+// such a store drops after its return may be acknowledged. Call it before the ledger has the store of `request`.
+void RecordStoreReturn(EpochBuilder& builder, const BootRequest& request);
+
+// Replaces each awaited voter whose store is superseded: by the renewal of that store, which may still hold the entries
+// that it has acknowledged, or else by kLostGeneration.
 void EndWaitsForSupersededStores(EpochBuilder& builder, const std::map<NodeId, std::vector<GroupId>>& groups_by_node);
 
 }  // namespace kaskade

@@ -245,6 +245,7 @@ class NodeImpl final : public Node, private ControlPlane {
     switch (reply.outcome) {
       case BootReply::Outcome::kRegistered:
         incarnation_ = reply.incarnation;
+        if (reply.return_epoch) override_epoch_ = std::max(override_epoch_, *reply.return_epoch);
         boot_map_deadline_ = clock_.now + options_.boot_map_timeout;
         detector_.emplace(options_.liveness, FailureDetector::Identity{options_.id, incarnation_, monitors_}, clock_,
                           GetMap(), network_, [this] { return store_.GetDurableSequence(); });
@@ -365,7 +366,7 @@ class NodeImpl final : public Node, private ControlPlane {
 
   Incarnation incarnation_ = 0;
   uint32_t generation_ = 0;
-  Epoch override_epoch_ = 0;                   // The highest that a monitor has announced.
+  Epoch override_epoch_ = 0;                   // The highest override or return epoch that a monitor has announced.
   std::optional<FailureDetector> detector_;    // Set once the boot is committed.
   std::unique_ptr<DataService> data_service_;  // Set once the map has reached `incarnation_` (rule B).
   std::optional<PrimaryProber> prober_;        // Set together with `data_service_`.

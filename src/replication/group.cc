@@ -65,6 +65,7 @@ void Group::HandleRow(const GroupRow& row) {
   if (primary_ && !is_new_term && replica_.row().voters != old_voters) primary_->replicator.HandleVoterSwap();
   if (primary_ && is_new_term && GetBallot(replica_.row().term) != 0) ++replica_.context.counters.depositions;
   has_disposition_changed_ = true;
+  if (is_new_term && replica_.row().lineage != old_lineage) follower_.reset();  // With its catch-up.
   if (is_new_term) return StartTerm(/*has_won_ballot=*/false);
   if (primary_) {
     primary_->membership.HandleRowChange();
@@ -260,6 +261,8 @@ TimePoint Group::Poll() {
       primary_ = std::make_unique<Primary>(replica_, peering_->reports());
       peering_.reset();
       has_disposition_changed_ = true;
+    } else {
+      HandOverTerm();
     }
   }
   replica_.log.Synchronize();
@@ -349,6 +352,7 @@ void Group::HandleOffer(Offer& offer) {
 
 void Group::EndRole() {
   if (const std::unique_ptr<Primary> former_primary = std::move(primary_)) {
+    former_primary->replicator.SaveDurableCommitIndexes();
     former_primary->writer.Interrupt();
     former_primary->read_barriers.Interrupt();
   }
@@ -358,6 +362,7 @@ void Group::EndRole() {
 }
 
 void Group::StartTerm(bool has_won_ballot) {
+  std::unique_ptr<CatchUp> catch_up = follower_ ? follower_->TakeCatchUp() : nullptr;
   EndRole();
   Store& store = replica_.context.store;
   adopter_.Poll(/*is_known_unstarted=*/false);
@@ -370,8 +375,19 @@ void Group::StartTerm(bool has_won_ballot) {
       (KASKADE_PLANTED_BUG("resume_term") && replica_.row().primary == replica_.context.self)) {
     peering_ = std::make_unique<Peering>(replica_);
   } else {
-    follower_ = std::make_unique<Follower>(replica_);
+    follower_ = std::make_unique<Follower>(replica_, std::move(catch_up));
   }
+}
+
+// Rule T. A primary that has appended nothing in its term may offer a ballot like a follower. The monitors need longer.
+void Group::HandOverTerm() {
+  const std::optional<Member> successor = peering_->FindBetterPrimary();
+  if (!successor || !MayHandOverTerm(replica_, *successor)) return;
+  KASKADE_COVER("group: a peering primary offers a ballot");
+  EndRole();
+  follower_ = std::make_unique<Follower>(replica_);
+  follower_->OfferBallot(*successor);
+  has_disposition_changed_ = true;
 }
 
 void Group::HandleReport(Report&& report) {

@@ -94,6 +94,8 @@ class Group {
   void CheckFormerCopy();
   void EndRole();
   void StartTerm(bool has_won_ballot);
+  // Ends the peering in favour of Peering::FindBetterPrimary, if a ballot can do that.
+  void HandOverTerm();
   void HandleReport(Report&& report);
 
   Disposition Classify(const ReadRequest& request) const;

@@ -29,6 +29,7 @@ Replica::Replica(const Replica& parent, GroupId child, GroupRow row)
       has_joined_since_boot(parent.has_joined_since_boot),
       payload_floor(parent.payload_floor),
       diverged_lineage(parent.diverged_lineage),
+      durable_commit_indexes(parent.durable_commit_indexes),
       former_holders(parent.former_holders),
       row_(parent.row_),
       acknowledged_(parent.acknowledged_),
@@ -122,6 +123,8 @@ void Replica::SetRow(GroupRow row) {
   KASKADE_CHECK(RemoveBallot(row.version) >= RemoveBallot(row_.version));
   KASKADE_CHECK(row.term > old_term || (row.term == old_term && row.primary == row_.primary) ||
                 KASKADE_PLANTED_BUG("map_row_resets_ballot"));
+  std::erase_if(durable_commit_indexes,
+                [&](const auto& voter) { return row.lineage != row_.lineage || !Contains(row.voters, voter.first); });
   row_ = std::move(row);
   pending_voters_.clear();
   if (row_.term != old_term) previous_term_ = ComputePreviousTerm(old_term);

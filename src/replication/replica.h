@@ -143,6 +143,8 @@ class Replica {
   bool has_joined_since_boot = false;          // See JoinLog.
   LogIndex payload_floor = 0;                  // See SetPayloadFloor.
   std::optional<Epoch> diverged_lineage;       // Set by MarkDiverged.
+  // Rule C: how far other whole voters have durably applied this lineage, as earlier terms have shown.
+  std::map<Member, LogIndex> durable_commit_indexes;
   // Rule C: the nodes that the row omits and that still hold a copy, with the time at which that knowledge expires.
   std::map<NodeId, TimePoint> former_holders;
 

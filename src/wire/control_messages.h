@@ -73,6 +73,7 @@ struct BootReply {
   uint64_t boot_nonce = 0;
   Incarnation incarnation = 0;
   std::string reason;
+  Extension<Epoch> return_epoch;  // NodeLedger::return_epoch, with kRegistered.
 };
 
 // Makes a monitor push a MapUpdate for all epochs after `known_epoch`, now and as they are committed, until the

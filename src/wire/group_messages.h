@@ -41,6 +41,8 @@ struct Append {
   VoterSet pending_voters;    // Rule V: the mark of a change of `header.row_version`, or empty.
   uint64_t confirmation = 0;  // A counter that the reply repeats.
   bool reply_now = false;     // Reply at once, and not only when the entries become durable.
+  // Rule C, from cluster version 4 and while a learner is log-only: the primary has durably applied this index.
+  Extension<LogIndex> durable_commit_index;
 };
 
 struct AppendReply {
@@ -61,6 +63,7 @@ struct AppendReply {
   uint64_t confirmation = 0;
   uint64_t missing_count = 0;
   SpaceState space = SpaceState::kNormal;
+  Extension<LogIndex> log_only_index;  // From cluster version 4: the start of a log-only copy.
 };
 
 // Rule P. A voter's state at the start of a term, which it sends to the new primary unasked.

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cluster.change_streams import repeat_puts
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from promises.faults import apply_faults, send_signal
 from promises.large_groups import list_followers, preload_objects, wait_for_explanation
 
@@ -18,7 +18,7 @@ TIMEOUT_S = 100
 
 @pytest.mark.long
 @pytest.mark.cores(3)
-@parametrize_trigger(mark_known_issue("each term restarts the copy from its first record", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_new_member_votes_beside_takeovers(start_cluster, has_trigger):
     """The control pauses a follower instead of the primary, which starts no term."""
     cluster = start_cluster(nodes=4, racks=4, groups=1, auto_split="false", eviction_delay_ms=3000, network_delay_ms=2)

@@ -5,7 +5,6 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient
-from cluster.known_issues import mark_known_issue, parametrize_trigger
 from cluster.status_codes import OK
 from promises.faults import apply_faults
 from promises.large_groups import assert_group_serves, list_followers, preload_objects, wait_for_explanation
@@ -17,7 +16,7 @@ CLIP_COUNT = 200
 
 @pytest.mark.long
 @pytest.mark.cores(3)
-@parametrize_trigger(mark_known_issue("only a node without a copy may join the log", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_second_failure_does_not_wait_for_a_former_stand_in(start_cluster, has_trigger):
     """The control waits until the stand-in has deleted its copy."""
     cluster = start_cluster(nodes=6, racks=6, groups=1, auto_split="false", eviction_delay_ms=3000, network_delay_ms=3)

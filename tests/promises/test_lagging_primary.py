@@ -7,7 +7,6 @@ import threading
 import pytest
 
 from cluster.bulk_client import BulkClient
-from cluster.known_issues import mark_known_issue, parametrize_trigger
 from cluster.processes import kill_child
 from promises.faults import apply_faults, send_signal
 from promises.large_groups import assert_group_serves, get_description, list_followers, wait_for_explanation
@@ -43,7 +42,7 @@ def create_backlog(cluster):
     assert len(row["voters"]) == 3, row
 
 
-@parametrize_trigger(mark_known_issue("a voter in its catch-up wins the ballot, and keeps the term", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_takeover_does_not_wait_for_a_lagging_successor(cluster, has_trigger):
     """In the control, the third voter lags."""
     row = cluster.run_json("explain", 0)
@@ -65,7 +64,7 @@ def test_takeover_does_not_wait_for_a_lagging_successor(cluster, has_trigger):
             timer.join()
 
 
-@parametrize_trigger(mark_known_issue("the monitors ignore the ends of the voters' logs", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_restarted_site_does_not_wait_for_a_lagging_preferred_primary(cluster, has_trigger):
     """In the control, another voter lags."""
     apply_faults(cluster, "kill", cluster.run_json("explain", 0)["targets"][0 if has_trigger else 1])

@@ -6,7 +6,7 @@ import pytest
 
 from cluster.bulk_client import BulkClient
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.faults import apply_faults, apply_monitor_faults
 from promises.large_groups import preload_objects
@@ -20,7 +20,7 @@ def wait_for_row(cluster, holds, description):
 
 @pytest.mark.long
 @pytest.mark.cores(3)
-@parametrize_trigger(mark_known_issue("the stand-in wins the ballot, and must copy every record", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_takeover_does_not_wait_for_a_backfill(start_cluster, has_trigger):
     """A follower that is evicted and returns comes after the stand-in among the voters. The control omits that."""
     cluster = start_cluster(nodes=8, racks=8, groups=1, auto_split="false", eviction_delay_ms=500, network_delay_ms=1)

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import UNAVAILABLE
 from promises.clients import NativeClient, create_payload
 from promises.faults import apply_faults, apply_monitor_faults, wait_for_awaited_nodes
@@ -77,15 +77,20 @@ def test_replacement_disk_ends_the_wait(start_cluster):
     cluster.wait_until_clean()
 
 
-@pytest.mark.parametrize("command", [
-    "trust-disks",
-    pytest.param("declare-lost", marks=mark_known_issue("giving up an awaited store starts no lineage")),
-])
+@pytest.mark.parametrize("command", ["trust-disks", "declare-lost", "declare-lost NODE", "replacement"])
 def test_put_of_a_disk_that_returns_after_the_command_is_quarantined(start_cluster, command):
     cluster = start_cluster(groups=1, index_servers=0)
     holder = cut_power_after_put(cluster, rolls_back=True)
     wait_for_awaited_nodes(cluster, [holder])
-    cluster.run(command, "--yes")
+    if "NODE" in command:
+        apply_faults(cluster, "kill", holder)
+        cluster.wait_for_node(holder, up=False)
+    if command == "replacement":
+        cluster.replace_disk(holder)
+    else:
+        plan = cluster.run(*command.replace("NODE", f"node:{holder}").split(), "--yes").stderr
+        assert_promise(b"1 groups wait for" in plan, plan)
+    apply_faults(cluster, "restart", holder)
     cluster.wait_until_clean()
     mount_disk(cluster, holder)
 
@@ -94,6 +99,8 @@ def test_put_of_a_disk_that_returns_after_the_command_is_quarantined(start_clust
 
     wait_until(lambda: b"key " in list_quarantine() + list_quarantine("--truncated"), "the put is kept")
     assert_promise(b"key " in list_quarantine(), list_quarantine("--truncated"))
+    cluster.run("quarantine", "restore", "key")
+    assert cluster.get_object("key") == create_payload(NEW_VALUE)
 
 
 @pytest.mark.long

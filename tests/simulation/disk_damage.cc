@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/store_id.h"
 #include "simulation/describe.h"
 #include "store/reserved_groups.h"
 
@@ -145,6 +146,35 @@ bool DiskDamage::DamageGroups(NodeProcess& node) {
   ++image.identity.boot_count;
   node.ReplaceDisk(std::move(image));
   return true;
+}
+
+NodeProcess* DiskDamage::SalvageBesideRollback(GroupId group, NodeId rolled_back_node) {
+  Random& random = cluster_.environment.random;
+  const Member voter = random.DrawElement(cluster_.GetMap().groups[group].voters);
+  if (voter.node == rolled_back_node || !cluster_.IsIntact(voter)) return nullptr;
+  // Rule X would be needed for a group without two other voters that have all its records.
+  for (const GroupId other : cluster_.GetMap().groups.GetIds()) {
+    const GroupRow& row = cluster_.GetMap().groups[other];
+    const auto intact_count =
+        std::ranges::count_if(row.voters, [&](Member member) { return cluster_.IsIntact(member); });
+    if (Contains(row.voters, voter) && (std::cmp_less(intact_count, kReplicaCount) || !row.past_members.empty()))
+      return nullptr;
+  }
+  NodeProcess& node = cluster_.nodes[voter.node];
+  node.Kill(/*is_power_loss=*/true);
+  MemoryImage image = node.GetImage();
+  KASKADE_TRACE(cluster_.environment, "FAULT n{} salvages its store", voter.node);
+  for (auto& [id, copy] : image.groups) {
+    if (IsPlacementGroup(id) && copy.snapshot.lineage != kNoLineage && random.DrawFlag(0.7))
+      copy.snapshot.lineage = kDamagedLineage;
+  }
+  ++image.identity.boot_count;
+  if (random.DrawFlag(0.5)) {
+    cluster_.destroyed_disks.emplace(voter, node.GetImage());
+    image.identity.store_id = MakeRenewedStoreId(image.identity.store_id, random.DrawBits());
+  }
+  node.ReplaceDisk(std::move(image));
+  return &node;
 }
 
 // While the voters are not the targets, the primary has yet to read its payloads for the release.

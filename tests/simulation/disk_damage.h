@@ -17,6 +17,9 @@ class DiskDamage {
   bool RollBack(NodeProcess& node);
   // Leaves each group as a salvage of the disk store can: intact, damaged or absent.
   bool DamageGroups(NodeProcess& node);
+  // Damages every group of a voter of `group` other than `rolled_back_node`, and may renew its store ID. It loses no
+  // record, since it may hold the only copy of a write that the rollback has lost. Returns the killed node, or null.
+  NodeProcess* SalvageBesideRollback(GroupId group, NodeId rolled_back_node);
   // Damages one payload on `node`, and sometimes on every voter.
   void CorruptPayload(NodeProcess& node, GroupId group);
   // Damages payloads of unapplied entries. Requires: `node` is not running.

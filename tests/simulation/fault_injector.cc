@@ -41,7 +41,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const Invariants& invariants)
       random_(environment_.random),
       damage_(cluster, invariants),
       editor_(cluster),
-      overriding_operator_(cluster) {
+      overriding_operator_(cluster),
+      trusting_operator_(cluster) {
   cluster.fabric.AddObserver(std::bind_front(&FaultInjector::HandleMessage, this));
   ScheduleRandomFault();
   if (environment_.scenario.restores_etcd) history_faults_.emplace(cluster);
@@ -49,7 +50,6 @@ FaultInjector::FaultInjector(Cluster& cluster, const Invariants& invariants)
     site_restore_.emplace(cluster);
     DeclareLostPeriodically({});  // The monitors may detect the rollback of several voters of a group.
   }
-  if (environment_.scenario.trusts_disks) trusting_operator_.emplace(cluster);
   if (environment_.scenario.unmounts_disks) unmounted_disks_.emplace(cluster, damage_);
   if (environment_.scenario.makes_log_only_pairs) log_only_pairs_.emplace(cluster);
   GiveUpAwaitedStoresPeriodically();
@@ -135,7 +135,14 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
     case FaultKind::kWipe:
     case FaultKind::kRollBack:
       if (!(kind == FaultKind::kWipe ? damage_.Wipe(node) : damage_.RollBack(node))) return;
-      if (cluster_.rolled_back_disk && unmounted_disks_) unmounted_disks_->UnmountBesideRollback(group, id);
+      if (cluster_.rolled_back_disk && unmounted_disks_) {
+        if (random_.DrawFlag(0.4)) {
+          unmounted_disks_->UnmountBesideRollback(group, id);
+        } else if (NodeProcess* salvaged = damage_.SalvageBesideRollback(group, id)) {
+          KillUntil(*salvaged, false, end_time);
+          RestartStoppedGroupsPeriodically();
+        }
+      }
       return KillUntil(node, false, end_time);
     case FaultKind::kDamageGroups:
       if (damage_.DamageGroups(node)) KillUntil(node, false, end_time);
@@ -294,18 +301,34 @@ void FaultInjector::DeclareLostPeriodically(std::vector<Member> lost) {
   });
 }
 
+void FaultInjector::RestartStoppedGroupsPeriodically() {
+  environment_.ScheduleAt(std::max(environment_.fault_end_time, environment_.GetTime()) + 3s, [this] {
+    RestartStoppedGroupsPeriodically();
+    const Member rolled_back_member = cluster_.rolled_back_disk->first;
+    if (cluster_.GetMap().IsCurrent(rolled_back_member)) return;
+    for (const GroupId group : cluster_.GetMap().groups.GetIds()) {
+      if (Contains(cluster_.GetMap().groups[group].voters, rolled_back_member) && editor_.LacksHistory(group))
+        cluster_.lost_groups.insert(group);
+    }
+    editor_.DeclareLost({});
+  });
+}
+
 void FaultInjector::GiveUpAwaitedStoresPeriodically() {
   environment_.Schedule(500ms, [this] {
     GiveUpAwaitedStoresPeriodically();
     if (environment_.AreFaultsActive()) return;
     const ClusterMap& map = cluster_.GetMap();
     std::vector<Member> lost;
+    std::vector<GroupId> damaged_groups;
     for (const NodeProcess& process : cluster_.nodes) {
       const DataService* service = process.IsRunning() ? process.GetNode()->GetDataService() : nullptr;
       if (service == nullptr) continue;
       for (const AwaitedNodes& awaited : service->ListAwaitedNodes()) {
         if (!map.groups.Contains(awaited.group)) continue;
-        for (const Member voter : map.groups[awaited.group].voters) {
+        const GroupRow& row = map.groups[awaited.group];
+        if (map.CountLiveVoters(row) == row.voters.size()) damaged_groups.push_back(awaited.group);
+        for (const Member voter : row.voters) {
           const bool will_return = unmounted_disks_ && unmounted_disks_->IsReturnDue(voter.node);
           const NodeLedger& ledger = cluster_.history.GetState().GetLedger(voter.node);
           const bool has_returned = ledger.store_id != cluster_.nodes[voter.node].GetImage().identity.store_id;
@@ -318,6 +341,10 @@ void FaultInjector::GiveUpAwaitedStoresPeriodically() {
             lost.push_back(voter);
         }
       }
+    }
+    for (const GroupId group : damaged_groups) {
+      KASKADE_COVER("operator: a group waits for a damaged copy");
+      trusting_operator_.ReleaseGroups({group});
     }
     if (lost.empty()) return;
     KASKADE_COVER("operator: an awaited store is given up");

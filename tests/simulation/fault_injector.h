@@ -42,7 +42,10 @@ class FaultInjector {
   void RestartBeforeReplies(NodeProcess& node, TimePoint end_time);
   void DestroyVoters(GroupId group, TimePoint end_time);
   void DeclareLostPeriodically(std::vector<Member> lost);
-  // Rule O: once the faults have ended, the operator gives up each destroyed store that a primary waits for.
+  // Rule X: if the monitors detect the rollback beside a salvage, a group may be left with one intact voter.
+  void RestartStoppedGroupsPeriodically();
+  // Rule O: once the faults have ended, the operator gives up each destroyed store that a primary waits for, and
+  // releases the groups that wait for a damaged copy.
   void GiveUpAwaitedStoresPeriodically();
 
   void KillUntil(Process& process, bool is_power_loss, TimePoint end_time);
@@ -57,12 +60,12 @@ class FaultInjector {
   DiskDamage damage_;
   MapEditor editor_;
   OverridingOperator overriding_operator_;
+  TrustingOperator trusting_operator_;
   std::optional<FollowerCut> planned_cut_;
   uint32_t triggered_fault_count_ = 0;
   std::optional<HistoryFaults> history_faults_;
   std::optional<LogOnlyPairs> log_only_pairs_;
   std::optional<SiteRestore> site_restore_;
-  std::optional<TrustingOperator> trusting_operator_;
   std::optional<UnmountedDisks> unmounted_disks_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "base/store_id.h"
 #include "map/quorum.h"
 #include "map/record_metadata.h"
 #include "map/retained_key.h"
@@ -190,6 +191,22 @@ void Invariants::HandleWriteReply(const NodeProcess& primary, PeerId client, con
                            .blob = request.payload ? std::nullopt : std::optional(request.request)});
 }
 
+// Rule V starts no term.
+void Invariants::RecordInheritingVoters(const ClusterMap& previous, const RowChange& change) {
+  const std::optional<GroupId> group =
+      previous.groups.empty() ? std::nullopt : previous.groups.FindCoveringLeaf(change.group);
+  const GroupRow* row = group ? previous.groups.Find(*group) : nullptr;
+  if (row == nullptr || row->term == change.row.term) return;
+  for (const Member voter : change.row.voters) {
+    const uint64_t store_id = cluster_.history.GetState().GetLedger(voter.node).store_id;
+    const auto is_predecessor = [&](const auto& disk) {
+      return disk.first.node == voter.node && disk.first != voter && Contains(row->voters, disk.first) &&
+             GetStoreOrigin(store_id) == GetStoreOrigin(disk.second.identity.store_id);
+    };
+    if (std::ranges::any_of(cluster_.destroyed_disks, is_predecessor)) inheriting_voters_.insert(voter);
+  }
+}
+
 void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) {
   for (const NodeChange& change : delta.nodes) {
     const Member before = previous.GetMember(change.node);
@@ -209,6 +226,7 @@ void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) 
     }
   }
   for (const RowChange& change : delta.rows) {
+    RecordInheritingVoters(previous, change);
     CheckEntryCopies(change.group, logs_[change.group].GetLastPosition());
     if (change.row.lineage != 0 && !IsLost(change.group)) throw Failure("G{} restarts its history", change.group);
   }
@@ -246,9 +264,10 @@ void Invariants::CheckEntryCopies(GroupId group, LogPosition position) const {
     const auto held_entry = [&](const auto& disk) {
       return disk.first.node == voter.node && HoldsEntry(cluster_.FindCopy(disk.second, group), position);
     };
-    if (voter.generation == kLostGeneration)
-      return std::ranges::any_of(cluster_.destroyed_disks, held_entry) ||
-             (cluster_.rolled_back_disk && held_entry(*cluster_.rolled_back_disk));
+    if ((voter.generation == kLostGeneration || inheriting_voters_.contains(voter)) &&
+        (std::ranges::any_of(cluster_.destroyed_disks, held_entry) ||
+         (cluster_.rolled_back_disk && held_entry(*cluster_.rolled_back_disk))))
+      return true;
     return HoldsEntry(cluster_.FindDurableGroup(voter, group), position) ||
            HoldsEntry(cluster_.FindRolledBackGroup(voter, group), position);
   };

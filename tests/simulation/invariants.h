@@ -62,6 +62,7 @@ class Invariants final : public StoreObserver {
   // Rules C and G: a copy that takes the position of `snapshot` has every record that is not replaced after it.
   // The node stores the leaf `group` under `stored_id`.
   void CheckCopiedRecords(NodeId node, GroupId group, GroupId stored_id, const GroupSnapshot& snapshot) const;
+  void RecordInheritingVoters(const ClusterMap& previous, const RowChange& change);
   void CheckEntryCopies(GroupId group, LogPosition position) const;
   size_t CountCorruptedCopies(GroupId group, const ObjectRecord& record) const;
   void CheckPayloadCopies(GroupId group, const ObjectRecord& record) const;
@@ -86,6 +87,9 @@ class Invariants final : public StoreObserver {
   std::set<std::pair<RequestId, LogPosition>> relay_acknowledgements_;  // Sent by primaries to relaying nodes.
   std::vector<Claim> claims_;
   LastCopyCheck last_copies_{cluster_};
+  // Rule O: the renewed stores that have become voters in place of their earlier generation, whose entries they count
+  // for.
+  std::set<Member> inheriting_voters_;
   bool has_lacked_racks_ = false;
 };
 

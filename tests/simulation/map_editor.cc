@@ -128,7 +128,8 @@ void MapEditor::DeclareLost(const std::vector<Member>& lost) {
         .epoch = cluster_.GetMap().epoch,
         .row_version = cluster_.GetMap().groups[group].version,
         .survivors = survivors,
-        .lacks_history = (cluster_.late_node != kNoNode && LacksHistory(group)) || HasOnlyLogOnlyVoters(group)};
+        .lacks_history = ((cluster_.late_node != kNoNode || cluster_.rolled_back_disk) && LacksHistory(group)) ||
+                         HasOnlyLogOnlyVoters(group)};
   }
   SubmitEdit([lost, plans](EpochBuilder& builder) { return kaskade::DeclareLost(builder, lost, plans); });
 }

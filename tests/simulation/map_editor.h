@@ -24,11 +24,11 @@ class MapEditor {
   void DrainUntil(NodeId node, TimePoint end_time);
   // Rule X. Declares `lost` lost, and restarts each group that can never peer from its best running survivor.
   void DeclareLost(const std::vector<Member>& lost);
+  // Whether no blocking set of the voters has the history of `group`.
+  bool LacksHistory(GroupId group) const;
 
  private:
   std::vector<NodeId> RankSurvivors(GroupId group) const;
-  // Whether no blocking set of the voters has the history of `group`.
-  bool LacksHistory(GroupId group) const;
   // Whether each voter is destroyed, or shows its log-only copy as damaged since its backfill has no source.
   bool HasOnlyLogOnlyVoters(GroupId group) const;
   void AddNodePeriodically(NodeId node);

@@ -8,6 +8,7 @@
 namespace kaskade::simulation {
 
 TrustingOperator::TrustingOperator(Cluster& cluster) : cluster_(cluster) {
+  if (!cluster.environment.scenario.trusts_disks) return;
   cluster.fabric.AddObserver([this](PeerId /*sender*/, PeerId /*receiver*/, const Message& message) {
     const auto* reply = std::get_if<AdminReply>(&message);
     if (reply == nullptr || reply->code != StatusCode::kOk) return;
@@ -47,9 +48,10 @@ void TrustingOperator::ReleaseGroups(const std::vector<GroupId>& groups) {
   // The cluster keeps changing between the inspection and the command.
   const auto count_losses = [this] { return cluster_.destroyed_disks.size() + (cluster_.rolled_back_disk ? 1 : 0); };
   const size_t loss_count = count_losses();
-  environment.Schedule(environment.random.DrawDuration(100us, 100ms), [this, count_losses, loss_count, plan = *plan] {
+  const bool had_faults = environment.AreFaultsActive();
+  environment.Schedule(environment.random.DrawDuration(100us, 100ms), [=, this, plan = *plan] {
     // A source that has lost its copy since then waits for declare-lost, which this operator does not run.
-    if (!cluster_.environment.AreFaultsActive() || count_losses() != loss_count) return;
+    if (cluster_.environment.AreFaultsActive() != had_faults || count_losses() != loss_count) return;
     for (const auto& [group, row_version, source] : plan.groups) {
       if (!cluster_.GetMap().groups.Contains(group)) continue;
       KASKADE_TRACE(cluster_.environment, "FAULT the operator trusts the disks of G{}", group);

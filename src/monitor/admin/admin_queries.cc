@@ -137,6 +137,12 @@ std::string ExplainUnavailability(const ClusterView& view, GroupId group, const 
         GetBlockingSetSize(row), row.voters.size(), live_count, absent);
   }
   if (const std::optional<NodeId> node = view.waiting_groups.FindAwaitedNode(group)) {
+    if (absent_voters.empty()) {
+      return fmt::format(
+          "the damaged copy on node {} has later entries than the other voters, which cannot prove their disks intact; "
+          "see `kaskade trust-disks`",
+          *node);
+    }
     if (!map.IsVoter(row, *node)) {
       return fmt::format(
           "it waits for the previous disk of node {}, since another voter cannot prove its disk intact; start that "

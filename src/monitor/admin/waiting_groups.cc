@@ -23,9 +23,13 @@ std::optional<NodeId> WaitingGroupTable::FindAwaitedNode(GroupId group) const {
   const bool is_current = wait.awaited.row_version == row.version && std::ranges::all_of(row.voters, [&](Member voter) {
                             return reports_.GetObservation(voter.node).changed_epoch <= wait.map_epoch;
                           });
-  if (!is_current || map_.CountLiveVoters(row) != GetBlockingSetSize(row)) return std::nullopt;
-  const NodeId node = std::ranges::find_if_not(row.voters, [&](Member voter) { return map_.IsLive(voter); })->node;
-  return Contains(wait.awaited.nodes, node) ? std::optional(node) : std::nullopt;
+  if (!is_current || !IsBlockingSet(map_.CountLiveVoters(row), row)) return std::nullopt;
+  // A live voter is awaited if its copy is damaged.
+  const bool are_all_live = map_.CountLiveVoters(row) == row.voters.size();
+  const auto awaited = std::ranges::find_if(row.voters, [&](Member voter) {
+    return Contains(wait.awaited.nodes, voter.node) && (are_all_live || !map_.IsLive(voter));
+  });
+  return awaited != row.voters.end() ? std::optional(awaited->node) : std::nullopt;
 }
 
 std::map<NodeId, std::vector<GroupId>> WaitingGroupTable::ListGroupsByAwaitedNode() const {

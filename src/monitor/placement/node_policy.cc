@@ -76,6 +76,7 @@ void NodePolicy::ApplyBoots(EpochBuilder& builder, const std::vector<BootRequest
     if (builder.GetBase().map.GetNode(request.node).up) CountFlap(builder, request.node);
     NodeRecord& record = builder.EditNode(request.node);
     NodeLedger& ledger = builder.EditLedger(request.node);
+    RecordStoreReturn(builder, request);
     if (NeedsNewGeneration(record, ledger, request.store_id)) {
       RecordFormerStore(builder, request.node, sequences_.GetSequence(request.node));
       if (IsFirstBootOfReplacement(request, ledger)) FlagReplacedStores(ledger);

@@ -71,21 +71,43 @@ bool Backfill::InstallPage(const CatchUpReply& page) {
     return false;
   }
   LogOnlyState& state = *replica_.log_only;
+  const LogIndex page_end =
+      page.is_last || page.records.empty() ? state.start.index : page.records.back().position.index;
   const bool is_urgent = PageReader::ChoosePriority(replica_) == PageReader::Priority::kUrgent;
   for (const ObjectRecord& record : page.records) {
     if (record.position.index > state.start.index) break;
     if (!HasSpaceForRecords(replica_, is_urgent)) return false;
     replica_.context.store.InstallRecord(replica_.group, record, /*replace_newer=*/false);
   }
-  state.cursor = page.is_last || page.records.empty() ? state.start.index : page.records.back().position.index;
   state.required_index = std::max(state.required_index, page.snapshot.applied.index);
   state.purge_horizon = std::max(state.purge_horizon, page.snapshot.purge_horizon);
+  state.cursor = EraseReplacedRecords(page, page_end);
   SaveLogOnlyState(replica_);
   // An idle group would announce that commit only after seconds.
   if (replica_.log.Contains(page.snapshot.applied)) replica_.log.CommitThrough(page.snapshot.applied.index);
   failure_count_ = 0;
   progress_time_ = replica_.now();
   return true;
+}
+
+// The source has applied the start, so an entry of the same history has replaced each record that it does not list.
+LogIndex Backfill::EraseReplacedRecords(const CatchUpReply& page, LogIndex page_end) {
+  const LogOnlyState& state = *replica_.log_only;
+  if (!state.former_index || state.cursor >= *state.former_index ||
+      KASKADE_PLANTED_BUG("backfill_keeps_former_records"))
+    return page_end;
+  Store& store = replica_.context.store;
+  const size_t limit = page.records.size() + replica_.options().catch_up_page_records;
+  const std::vector<ObjectRecord> records = store.ScanByIndex(replica_.group, state.cursor, limit);
+  const LogIndex end = records.size() < limit ? page_end : std::min(page_end, records.back().position.index);
+  for (const ObjectRecord& record : records) {
+    if (record.position.index > std::min(end, *state.former_index)) break;
+    if (IsVersionListed(page.records, record)) continue;
+    if (!store.HasCredit(SpaceUse::kDelete)) return record.position.index - 1;
+    KASKADE_COVER("backfill: erase a replaced record of a former copy");
+    store.EraseRecord(replica_.group, record.key);
+  }
+  return end;
 }
 
 // The page must reflect every entry that this copy cannot replace by a record of its own, and no other history.

@@ -22,6 +22,9 @@ class Backfill {
 
  private:
   bool InstallPage(const CatchUpReply& page);
+  // Erases a bounded number of the former copy's records that `page`, which ends at `page_end`, does not list. Returns
+  // the index through which none remains.
+  LogIndex EraseReplacedRecords(const CatchUpReply& page, LogIndex page_end);
   bool IsUsable(const CatchUpReply& page) const;
   // Creates `reader_` for the next source in turn, if there is a live one.
   void ChooseSource();

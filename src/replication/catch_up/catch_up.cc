@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/catch_up/skip_mark.h"
+#include "replication/election/lineage.h"
 #include "replication/log/divergence.h"
 #include "replication/membership/release_check.h"
 
@@ -12,11 +13,10 @@ namespace kaskade {
 using Verdict = HistoryVerifier::Verdict;
 
 CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation, bool urgent)
-    : replica_(replica), urgent_(urgent), reader_(replica, source, source_incarnation) {
+    : replica_(replica), urgent_(urgent), reader_(std::in_place, replica, source, source_incarnation) {
   ++replica_.context.counters.catch_ups;
-  if (MayJoinLog(replica_)) {
-    state_ = State::kJoiningLog;
-    StartPass(kEndOfLog);
+  if (MayJoinLog(replica_) && replica_.log.last().index == 0 && !FindNewestRecord(replica_, 0)) {
+    StartJoin();
   } else if (replica_.HasHistory()) {
     StartPass(verifier_.start_index());
   } else {
@@ -25,38 +25,51 @@ CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation
 }
 
 void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
-  reader_.HandleReply(reply, payloads, std::bind_front(&CatchUp::HandlePage, this));
+  reader_->HandleReply(reply, payloads, std::bind_front(&CatchUp::HandlePage, this));
+}
+
+bool CatchUp::Suspend() {
+  reader_.reset();
+  return state_ == State::kCopying && source_state_ && source_state_->is_complete && !has_skipped_records();
+}
+
+void CatchUp::Resume(Member source, Incarnation source_incarnation) {
+  reader_.emplace(replica_, source, source_incarnation);
+  // The reply to such a cursor has the term ends.
+  const LogIndex index = std::min(cursor_.index, cursor_.previous_applied);
+  cursor_ = {index, index};
+  is_source_new_ = true;
 }
 
 TimePoint CatchUp::Poll() {
   NodeContext& context = replica_.context;
   if (state_ == State::kDone) return kNever;
-  if (reader_.IsAwaitingPage()) return reader_.PollRequest();
+  if (reader_->IsAwaitingPage()) return reader_->PollRequest();
   if (replica_.now() < next_request_time_) return next_request_time_;
   if (!context.store.HasCredit(SpaceUse::kDelete)) return replica_.now() + kPagePollInterval;
   if (state_ == State::kAwaitingQuarantine) {
     if (context.quarantine.IsBusy()) {
-      reader_.ReleaseSlot();
+      reader_->ReleaseSlot();
       return replica_.now() + kPagePollInterval;
     }
     state_ = State::kCopying;
   }
   const bool is_urgent = urgent_ || state_ == State::kJoiningLog;
-  return reader_.RequestPage(cursor_, is_urgent ? PageReader::Priority::kUrgent : PageReader::ChoosePriority(replica_),
-                             !is_urgent && AcceptsPayloads());
+  return reader_->RequestPage(cursor_, is_urgent ? PageReader::Priority::kUrgent : PageReader::ChoosePriority(replica_),
+                              !is_urgent && AcceptsPayloads());
 }
 
 bool CatchUp::HandlePage(const CatchUpReply& page, const PackedPayloads& payloads) {
   const GroupLog& log = replica_.log;
   if (state_ == State::kJoiningLog) {
-    JoinLog(replica_, page.snapshot);
-    state_ = State::kDone;
+    FinishJoin(page);
     return false;
   }
   state_ = State::kCopying;
+  if (is_source_new_ && !AcceptNewSource(page)) return false;
   if (OmitsRecords(page)) {
     next_request_time_ = replica_.now() + replica_.options().resend_interval;
-    reader_.ReleaseSlot();
+    reader_->ReleaseSlot();
     return false;
   }
   const Verdict verdict = verifier_.VerifyPage(page);
@@ -76,6 +89,7 @@ bool CatchUp::HandlePage(const CatchUpReply& page, const PackedPayloads& payload
     return false;
   }
 
+  RecordSourceState(page);
   verifier_.CollectUnlistedRecords(page);
   const RecordInstaller::Outcome outcome = installer_.InstallPage(page, payloads, verifier_.verify_only_index());
   if (outcome == RecordInstaller::Outcome::kAwaitingQuarantine) {
@@ -88,13 +102,68 @@ bool CatchUp::HandlePage(const CatchUpReply& page, const PackedPayloads& payload
   if (urgent_ && has_skipped_records())
     replica_.context.host.RequestTerm({replica_.group, replica_.row().term, source().node});
   if (restarts_rebuild && is_past_tail) {
-    StartRebuild();
+    MayJoinLog(replica_) && MayKeepFormerRecords(replica_) && !has_skipped_records() ? StartJoin() : StartRebuild();
     return false;
   }
   if (page.is_last && !HandleLastPage(page)) return false;
   KASKADE_COVER("catch-up: several pages");
   cursor_ = {page.records.empty() ? cursor_.index : page.records.back().position.index, page.snapshot.applied.index};
   return true;
+}
+
+void CatchUp::RecordSourceState(const CatchUpReply& page) {
+  const GroupSnapshot& snapshot = page.snapshot;
+  // A primary that has applied its no-op has no record past its applied index.
+  const bool has_applied_noop = GetTerm(snapshot.applied) == replica_.row().term;
+  source_state_ = {.applied_index = snapshot.applied.index,
+                   .last_request = snapshot.results.empty() ? LogPosition() : snapshot.results.back().position,
+                   .is_complete = has_applied_noop &&
+                                  replica_.context.map.HasVersion(ClusterVersion::kServersAfter030) &&
+                                  !snapshot.results.empty()};
+}
+
+// The earlier pages omit the records that their source had replaced, so the new one must have applied the same entries.
+bool CatchUp::AcceptNewSource(const CatchUpReply& page) {
+  const GroupSnapshot& snapshot = page.snapshot;
+  const bool has_reached = snapshot.applied.index >= source_state_->applied_index;
+  if ((has_reached && FindRequestInHistory(snapshot, source_state_->last_request) == RequestPresence::kPresent) ||
+      KASKADE_PLANTED_BUG("resume_from_any_source")) {
+    KASKADE_COVER("catch-up: continue in a new term");
+    is_source_new_ = false;
+    return true;
+  }
+  // The no-op commits those entries, unless that needs this member.
+  const bool awaits_noop = !has_reached && GetTerm(snapshot.applied) != replica_.row().term && !replica_.IsVoter() &&
+                           IsQuorum(replica_.ListOtherLiveNodes(replica_.row().voters).size());
+  if (awaits_noop) {
+    next_request_time_ = replica_.now() + replica_.options().resend_interval / 4;
+    reader_->ReleaseSlot();
+  } else {
+    state_ = State::kAbandoned;
+  }
+  return false;
+}
+
+void CatchUp::StartJoin() {
+  state_ = State::kJoiningLog;
+  StartPass(kEndOfLog);
+}
+
+// A copy with records joins only a history that contains them.
+void CatchUp::FinishJoin(const CatchUpReply& page) {
+  if (replica_.log.last().index != 0 || FindNewestRecord(replica_, 0)) {
+    const Verdict verdict = verifier_.VerifyPage(page);
+    if (verdict == Verdict::kDiverged) MarkDiverged(replica_);
+    if (verdict != Verdict::kConsistent || !MayJoinLog(replica_) || !SecureTail(replica_, page.snapshot) ||
+        page.snapshot.applied.index < FindHighestIndex(replica_)) {
+      state_ = State::kCopying;
+      return StartRebuild();
+    }
+    EraseReleaseMarks(replica_);
+    ClearSkipMark(replica_);
+  }
+  JoinLog(replica_, page.snapshot);
+  state_ = State::kDone;
 }
 
 bool CatchUp::HandleLastPage(const CatchUpReply& page) {
@@ -117,7 +186,7 @@ bool CatchUp::HandleLastPage(const CatchUpReply& page) {
   if (IsRebuilding(replica_.log)) replica_.context.store.DropUnclaimedBlobs(replica_.group);
   if (!urgent_) installer_.RequestBlobReleases(page.snapshot.results);
   next_request_time_ = replica_.now() + replica_.options().sweep_interval;
-  reader_.ReleaseSlot();
+  reader_->ReleaseSlot();
   // Only a new pass finds the records whose tombstones the source has purged.
   const bool is_repeat_due = needs_rebuild_ && replica_.now() >= pass_time_ + replica_.options().full_voter_timeout;
   if (!is_repeat_due && !HasSpaceForRecords(replica_, urgent_)) {
@@ -157,6 +226,7 @@ bool CatchUp::AcceptsPayloads() const {
 
 void CatchUp::StartPass(LogIndex after_index) {
   cursor_ = {after_index, after_index};
+  source_state_.reset();
   installer_.StartPass();
 }
 
@@ -203,7 +273,7 @@ void CatchUp::Finish(GroupSnapshot snapshot) {
   }
   ClearSkipMark(replica_);
   state_ = State::kDone;
-  reader_.ReleaseSlot();
+  reader_->ReleaseSlot();
   replica_.context.host.RecoverPayloads(replica_.group, nullptr);
 }
 

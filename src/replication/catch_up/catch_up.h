@@ -8,7 +8,8 @@
 namespace kaskade {
 
 // Rule C: brings a log that is too far behind to the applied position of a source, by pulling the newest record of each
-// changed key. Payloads that do not come along join the missing set. Valid for one term and one source incarnation.
+// changed key. Payloads that do not come along join the missing set. It reads from one source incarnation in
+// each term.
 class CatchUp {
  public:
   // An `urgent` catch-up does not queue behind those of the node's other groups.
@@ -20,24 +21,44 @@ class CatchUp {
   // See RecordInstaller::RaisePurgeLimit.
   void RaisePurgeLimit(LogIndex index) { installer_.RaisePurgeLimit(index); }
 
+  // Call at the end of the term. Returns whether it has progress to keep, and then allows only Resume.
+  bool Suspend();
+  // Continues from the primary of a later term. Requires: the copy and its lineage are unchanged since Suspend.
+  void Resume(Member source, Incarnation source_incarnation);
+
+  // Whether the new source cannot continue the earlier pages. Only a new CatchUp helps then.
+  bool IsAbandoned() const { return state_ == State::kAbandoned; }
   bool IsDone() const { return state_ == State::kDone; }
   bool has_skipped_records() const { return installer_.has_skipped_records(); }
   bool is_awaiting_space() const { return state_ == State::kAwaitingSpace; }
-  Member source() const { return reader_.source(); }
-  Incarnation source_incarnation() const { return reader_.source_incarnation(); }
+  Member source() const { return reader_->source(); }
+  Incarnation source_incarnation() const { return reader_->source_incarnation(); }
 
  private:
   enum class State : uint8_t {
-    kJoiningLog,  // A new stand-in asks only for the snapshot. See JoinLog.
+    kJoiningLog,  // A stand-in asks only for the snapshot. See JoinLog.
     kCopying,
     kAwaitingQuarantine,  // It requests the current page again once the quarantine has copied what that displaces.
     kAwaitingSpace,  // A pass that skipped records has reached the source's newest one, and follows the later ones.
+    kAbandoned,
     kDone,
+  };
+
+  // What the latest page of a pass has shown of its source.
+  struct SourceState {
+    LogIndex applied_index = 0;
+    LogPosition last_request;
+    bool is_complete = false;  // No later entry than those has affected any page.
   };
 
   // Both return false unless the next page of this pass follows `page`.
   bool HandlePage(const CatchUpReply& page, const PackedPayloads& payloads);
   bool HandleLastPage(const CatchUpReply& page);
+  void RecordSourceState(const CatchUpReply& page);
+  // For the first page after Resume. Returns whether it continues the earlier ones.
+  bool AcceptNewSource(const CatchUpReply& page);
+  void StartJoin();
+  void FinishJoin(const CatchUpReply& page);
   void CheckPurgeHorizon(const CatchUpReply& page);
   // Whether `page` starts after records that this copy needs, since its source is log-only.
   bool OmitsRecords(const CatchUpReply& page) const;
@@ -49,11 +70,13 @@ class CatchUp {
 
   Replica& replica_;
   const bool urgent_;
-  PageReader reader_;
+  std::optional<PageReader> reader_;  // Empty while it is suspended.
   HistoryVerifier verifier_{replica_};
   RecordInstaller installer_{replica_, urgent_};
   State state_ = State::kCopying;
   PageCursor cursor_;
+  std::optional<SourceState> source_state_;
+  bool is_source_new_ = false;  // AcceptNewSource has yet to succeed.
   bool needs_rebuild_ = false;  // The source may have purged a tombstone that this member lacks.
   // In a rebuild, the source's applied index at the first page: no record that was copied is deleted before it.
   LogIndex rebuild_start_index_ = 0;

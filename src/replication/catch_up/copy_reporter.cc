@@ -49,8 +49,9 @@ void CopyReporter::PollChecks() {
 
 bool CopyReporter::FindPayload(const CopyQuery& query) const {
   const std::optional<StoredObject> stored = replica_.context.store.Lookup(replica_.group, query.key);
-  // Elsewhere an absent key means that a later delete was purged.
-  if (!stored && replica_.IsLogOnly() && !KASKADE_PLANTED_BUG("confirm_absent_record")) return false;
+  // Elsewhere an absent key means that a later delete was purged, and no record is older than the query.
+  const bool lacks_record = !stored || stored->record.position.index < query.position.index;
+  if (lacks_record && replica_.IsLogOnly() && !KASKADE_PLANTED_BUG("confirm_absent_record")) return false;
   if (!stored || stored->record.position != query.position || !stored->missing) return true;
   KASKADE_COVER("copy reporter: pull a payload that an acknowledgement waits for");
   replica_.context.host.RecoverPayloads(replica_.group, &stored->record);

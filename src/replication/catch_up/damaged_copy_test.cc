@@ -97,6 +97,19 @@ TEST_P(DamagedCopyTest, DoesNotCountBesideAnOlderCopy) {
   EXPECT_TRUE(cluster_.GetStore(0).Lookup(0, "other"));
 }
 
+TEST_P(DamagedCopyTest, NewerCopyIsAwaitedBesideAnUntrustedVoter) {
+  cluster_.Crash(2);
+  MemoryImage old_disk = cluster_.GetStore(1).GetDurableImage();
+  Put(cluster_, "key", "value");
+  cluster_.CutPower(1);
+  cluster_.RollBack(1, std::move(old_disk));
+  RestartNode0WithoutRecord("key");
+  cluster_.Restart(1);
+  cluster_.Restart(2);
+  EXPECT_EQ(ReadFromNextPrimary(), "unavailable");
+  EXPECT_EQ(cluster_.ListAwaitedNodes(), TargetSet{0});
+}
+
 // Its position may lack its last entries.
 TEST_P(DamagedCopyTest, DoesNotCountWhileAVoterMayReturn) {
   Put(cluster_, "key", "value");

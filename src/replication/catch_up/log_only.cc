@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/catch_up/record_installer.h"
+#include "replication/election/lineage.h"
 #include "replication/membership/release_check.h"
 #include "store/group_mark.h"
 #include "store/reserved_groups.h"
@@ -24,20 +25,28 @@ void SetState(Replica& replica, std::optional<LogOnlyState> state) {
 
 bool MayJoinLog(const Replica& replica) {
   const NodeContext& context = replica.context;
-  return replica.row().stand_in == context.self.node && !replica.IsVoter() && replica.log.last().index == 0 &&
-         !IsRebuilding(replica.log) && context.map.HasVersion(ClusterVersion::kUpgradedServers) &&
-         context.store.ScanByIndex(replica.group, 0, 1).empty();
+  return replica.row().stand_in == context.self.node && !replica.IsVoter() && !IsRebuilding(replica.log) &&
+         context.map.HasVersion(ClusterVersion::kUpgradedServers);
+}
+
+bool MayKeepFormerRecords(const Replica& replica) {
+  return replica.HasHistory() && replica.context.map.HasVersion(ClusterVersion::kServersAfter030);
 }
 
 void JoinLog(Replica& replica, const GroupSnapshot& snapshot) {
   KASKADE_COVER("catch-up: join the log without its records");
-  SetState(replica, LogOnlyState{.start = snapshot.applied, .lineage = snapshot.lineage});
+  LogOnlyState state{.start = snapshot.applied, .lineage = snapshot.lineage};
+  if (const LogIndex index = FindHighestIndex(replica); index != 0) {
+    KASKADE_COVER("catch-up: join the log with the records of a former copy");
+    state.former_index = index;
+  }
+  SetState(replica, state);
   replica.has_joined_since_boot = true;
   SaveLogOnlyState(replica);
   replica.log.InstallSnapshot(snapshot);
   // No damaged batch of the journal can hold both copies of the state without the snapshot.
   SaveLogOnlyState(replica);
-  SetPayloadFloor(replica, snapshot.applied.index);
+  if (!state.former_index) SetPayloadFloor(replica, snapshot.applied.index);
 }
 
 void SaveLogOnlyState(Replica& replica) { kLogOnlyMark.Save(replica.context.store, replica.group, *replica.log_only); }
@@ -68,7 +77,10 @@ void EraseLogOnlyState(Replica& replica) {
 void LoadLogOnlyState(Replica& replica) {
   const std::optional<LogOnlyState> state = kLogOnlyMark.Load(replica.context.store, replica.group);
   if (!state || state->is_complete || KASKADE_PLANTED_BUG("forget_log_only_state")) return;
-  const GroupLog& log = replica.log;
+  GroupLog& log = replica.log;
+  // The state has replaced that of the former copy, which may have been log-only too.
+  if (state->former_index && log.lineage() == state->lineage && log.commit_index() < state->start.index)
+    log.GiveUpPosition();
   // A crash may have lost the first snapshot, or the erasure that follows one of another lineage.
   if (!IsRebuilding(log) && (log.lineage() != state->lineage || log.commit_index() < state->start.index))
     return EraseLogOnlyState(replica);

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "base/heap_optional.h"
 #include "store/store.h"
 
 namespace kaskade {
@@ -21,10 +22,13 @@ struct LogOnlyState {
   LogIndex required_index = 0;
   LogIndex purge_horizon = 0;
   bool is_complete = false;
+  // From cluster version 4: the records through this index are of a former copy, and may have been replaced since.
+  Extension<LogIndex> former_index;
 };
 
-// Whether `replica` is a stand-in without any history of its own.
+// Whether `replica` is a stand-in that does not vote yet. Unless its copy is empty, it also needs MayKeepFormerRecords.
 bool MayJoinLog(const Replica& replica);
+bool MayKeepFormerRecords(const Replica& replica);
 // Makes it a log-only copy at `snapshot`, which has its results.
 void JoinLog(Replica& replica, const GroupSnapshot& snapshot);
 // Requires: Replica::IsLogOnly.

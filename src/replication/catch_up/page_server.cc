@@ -71,8 +71,14 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
     return reply;
   }
   const bool is_first_page = reply.after_index == 0 || request.cursor == request.previous_applied;
-  if (is_first_page && !reply.is_last) reply.snapshot.results = replica.log.ListTermEnds();
-  if (reply.is_last) replica.log.ExtendRetention();
+  if (reply.is_last) {
+    replica.log.ExtendRetention();
+  } else if (is_first_page) {
+    reply.snapshot.results = replica.log.ListTermEnds();
+  } else if (const LogPosition last_request = GetLastRequest(replica.log);
+             last_request.index != 0 && replica.context.map.HasVersion(ClusterVersion::kServersAfter030)) {
+    reply.snapshot.results = {{.position = last_request}};  // See CatchUp::Resume.
+  }
   return reply;
 }
 

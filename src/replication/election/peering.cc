@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/instrumentation.h"
 #include "map/ballot.h"
+#include "replication/catch_up/page_server.h"
 #include "replication/log/divergence.h"
 
 namespace kaskade {
@@ -81,7 +82,8 @@ TimePoint Peering::Poll() {
     counters.peering_adopt_us += ToMicroseconds(replica_.now() - blocking_set_time_.value_or(start_time_));
     return kNever;
   }
-  return std::min(catch_up_ ? catch_up_->Poll() : kNever, next_request_time_);
+  if (step_ == Step::kAwaitRecords) return RequestBetterPrimary();
+  return std::min({catch_up_ ? catch_up_->Poll() : kNever, next_request_time_, RequestBetterPrimary()});
 }
 
 std::string Peering::Describe() const {
@@ -220,19 +222,40 @@ bool Peering::MergeTail(Report& best) {
   return true;
 }
 
-// A primary answers from its own records. A voter that has them all can serve sooner than the backfill ends.
-bool Peering::AwaitRecords() {
-  if (!replica_.IsLogOnly() || KASKADE_PLANTED_BUG("serve_from_log_only_copy")) return true;
-  if (!StartRound()) return false;
-  KASKADE_COVER("peering: a log-only primary asks for its replacement");
+// A primary answers from its own records.
+bool Peering::AwaitRecords() const { return !replica_.IsLogOnly() || KASKADE_PLANTED_BUG("serve_from_log_only_copy"); }
+
+// Each handover is to a whole copy from a log-only one, or to a later log, so no term returns to this member.
+std::optional<Member> Peering::FindBetterPrimary() const {
   const ClusterMap& map = replica_.context.map;
-  const auto is_better = [&](const Report& report) {
+  const GroupLog& log = replica_.log;
+  const bool awaits_records = step_ == Step::kAwaitRecords;
+  // Without the third voter no entry commits before the catch-up ends, and that of a primary has the highest priority.
+  const auto is_live = [&](const Report& report) { return map.IsLive(report.header.sender); };
+  if (!awaits_records && (!catch_up_ || !IsQuorum(std::ranges::count_if(reports_, is_live)))) return std::nullopt;
+  const LogIndex short_catch_up_end =
+      (replica_.HasHistory() ? log.last().index : 0) + kMaxPageScale * replica_.options().catch_up_page_records;
+  const Report* best = nullptr;
+  for (const Report& report : reports_) {
     const NodeRecord& record = map.GetNode(report.header.sender.node);
-    return report.log_only_index == 0 && map.IsLive(report.header.sender) && !record.slow && !record.full;
-  };
-  if (const auto better = std::ranges::find_if(reports_, is_better); better != reports_.end())
-    replica_.context.host.RequestTerm({replica_.group, replica_.row().term, better->header.sender.node});
-  return false;
+    // The monitors would move the group off such a disk again, but to no log-only stand-in.
+    const bool is_stand_in = awaits_records && replica_.row().stand_in == replica_.context.self.node;
+    if (report.log_only_index != 0 || !is_live(report) || record.full || (record.slow && !is_stand_in)) continue;
+    if (!awaits_records &&
+        (report.last.index <= short_catch_up_end || (replica_.HasHistory() && report.last <= log.last())))
+      continue;
+    if (best == nullptr || report.last > best->last) best = &report;
+  }
+  return best != nullptr ? std::optional(best->header.sender) : std::nullopt;
+}
+
+TimePoint Peering::RequestBetterPrimary() {
+  const std::optional<Member> primary = FindBetterPrimary();
+  if (!primary) return kNever;
+  if (replica_.now() < next_handover_time_) return next_handover_time_;
+  KASKADE_COVER("peering: ask the monitors for a better primary");
+  replica_.context.host.RequestTerm({replica_.group, replica_.row().term, primary->node});
+  return next_handover_time_ = replica_.now() + replica_.options().resend_interval;
 }
 
 bool Peering::RepairTail() {
@@ -332,7 +355,11 @@ Peering::ReportCounts Peering::CountReports() const {
       if (is_self ? replica_.IsTrusted() : !report->is_untrusted) ++counts.trusted_count;
     } else if (const std::optional<LogPosition> last = FindDamagedPosition(voter)) {
       // Rule O: it cannot be the source, but it shows that it held nothing that an intact log lacks.
-      if (HasIntactLogThrough(*last)) ++counts.report_count;
+      if (HasIntactLogThrough(*last)) {
+        ++counts.report_count;
+      } else if (!KASKADE_PLANTED_BUG("newer_damaged_copy_ends_wait")) {
+        counts.silent_voters.push_back(voter);
+      }
     } else if (!is_self && !Contains(voters_without_history_, voter) && replica_.MayReturn(voter)) {
       counts.silent_voters.push_back(voter);
     }
@@ -355,7 +382,7 @@ TargetSet Peering::ListAwaitedNodes() const {
   TargetSet nodes;
   if (!IsBlockingSet(counts.report_count, replica_.row()) || HasBlockingSet()) return nodes;
   for (const Member voter : counts.silent_voters) {
-    if (!replica_.context.map.IsLive(voter)) nodes.push_back(voter.node);
+    if (!replica_.context.map.IsLive(voter) || FindDamagedPosition(voter)) nodes.push_back(voter.node);
   }
   return nodes;
 }
@@ -381,6 +408,7 @@ void Peering::FetchTail(const Report& newest) {
       (whole_source != nullptr || !replica_.HasHistory() || (!tail_matches && best.tail_starts_at_base))) {
     KASKADE_COVER("peering: catch up from a voter");
     catch_up_.emplace(replica_, best.header.sender, best.header.sender_incarnation, /*urgent=*/true);
+    RequestMissingReports(/*is_first_request=*/true);  // For FindBetterPrimary.
     next_request_time_ = replica_.now() + replica_.options().resend_interval;
     return;
   }

@@ -26,8 +26,10 @@ class Peering {
   // Whether its catch-up cannot finish until the store has more space.
   bool LacksSpace() const { return catch_up_ && catch_up_->has_skipped_records(); }
   const std::vector<Report>& reports() const { return reports_; }
-  // Rule O. Returns the down voters that the group waits for only because a voter that has reported is untrusted.
+  // Rule O. Returns the down or damaged voters that the group waits for only because another voter is untrusted.
   TargetSet ListAwaitedNodes() const;
+  // Returns a voter that can serve at once, while this one must first copy many records.
+  std::optional<Member> FindBetterPrimary() const;
   std::string Describe() const;
 
  private:
@@ -44,15 +46,18 @@ class Peering {
   struct ReportCounts {
     size_t report_count = 0;  // This member's own log included.
     size_t trusted_count = 0;
-    VoterSet silent_voters;  // Those that have not reported, and may still do so.
+    VoterSet silent_voters;  // Those that may still report, or whose damaged copy is newer than every intact log.
   };
 
   // Each returns whether its step is complete, and otherwise sends what is due.
   bool AdoptLog();
-  bool AwaitRecords();
+  bool AwaitRecords() const;
   bool RepairTail();
   bool QueryMissing();
   bool RecordAtMonitor();
+
+  // Asks the monitors to appoint the result of FindBetterPrimary. Returns when to repeat that.
+  TimePoint RequestBetterPrimary();
 
   // A voter without history that has such a position has a damaged copy.
   bool IsPositionOfLineage(LogPosition last) const;
@@ -95,6 +100,7 @@ class Peering {
   uint32_t step_first_round_ = 0;
   bool has_sent_ = false;
   TimePoint next_request_time_;
+  TimePoint next_handover_time_;
   RowVersion recorded_row_version_ = 0;
   LogIndex repaired_index_ = 0;          // RepairTail has dealt with the entries through this index.
   VoterSet awaited_holders_;             // The voters that may hold the payload of a damaged entry.

@@ -64,6 +64,14 @@ void RequestHandoverIfStuck(const Replica& replica, bool lacks_space) {
   if (lacks_space || HasHungDisk(replica)) SendHandoverRequest(replica, GetSuccessor(replica.row()));
 }
 
+// The sender of a winning offer can also win one. The voters of an appointed primary may have restarted.
+bool MayHandOverTerm(const Replica& replica, Member successor) {
+  const Term term = replica.row().term;
+  return MayStartTakeover(replica) && IsEligibleForBallot(replica, successor) &&
+         (GetBallot(term) != 0 || !replica.context.host.IsMonitored()) &&
+         AddToBallot(term, replica.options().ballot_increment + kReplicaCount) <= GetLastBallotTerm(term);
+}
+
 // The request passes both other voters, so an offer ends the term only if they can form a pair.
 void Takeover::HandleHandoverRequest(const HandoverRequest& request) {
   const bool has_space = replica_.context.store.HasCredit(SpaceUse::kPayload);
@@ -138,6 +146,7 @@ void Takeover::HandleRefusedAppend() {
 
 TimePoint Takeover::Poll(Incarnation primary_incarnation, bool is_catching_up) {
   is_catching_up_ = is_catching_up;
+  if (is_offer_overdue_ && replica_.now() >= request_time_) RedirectHandover();
   const bool has_lost_primary = HasLostPrimary(primary_incarnation);
   if (!has_lost_primary && !replica_.HasOpenPromise() && requested_primary_ == kNoNode) return request_time_ = kNever;
   if (has_lost_primary) {
@@ -178,6 +187,14 @@ bool Takeover::MayAwaitBallot() const {
   return has_offered_ && AllowsTakeover(row) &&
          replica_.now() < promise_time_ + 2 * replica_.options().resend_interval &&
          IsEligibleForBallot(replica_, GetBallotOwner(row, replica_.promised_term()));
+}
+
+// No other voter replaces a primary that runs.
+void Takeover::RedirectHandover() {
+  const GroupRow& row = replica_.row();
+  if (row.primary != replica_.context.self || !replica_.HasOpenPromise() || !AllowsTakeover(row)) return;
+  const Member owner = GetBallotOwner(row, replica_.promised_term());
+  OfferBallot(owner == GetSuccessor(row) ? GetThirdVoter(row) : GetSuccessor(row));
 }
 
 // A primary that has restarted never resumes its term. The monitors see that by themselves only for their own terms.

@@ -15,6 +15,9 @@ bool WinsBallot(const Replica& replica, const Offer& offer);
 // Rule T: while no monitor can replace it, a primary asks for a takeover if its disk hangs or it `lacks_space` to peer.
 void RequestHandoverIfStuck(const Replica& replica, bool lacks_space);
 
+// Rule T: whether a primary that has not finished its peering should offer a ballot to `successor`, and can.
+bool MayHandOverTerm(const Replica& replica, Member successor);
+
 // Rule T: a follower's offers during one term, and its requests to the monitors when no ballot can restore the group.
 class Takeover {
  public:
@@ -25,6 +28,9 @@ class Takeover {
   // Offers a ballot to `successor`. If this member is not eligible for one, it asks the monitors to appoint
   // `successor`.
   void ReplacePrimary(Member successor);
+  // Promises the next ballot of `owner`, and sends it the offer. Returns false if either is not eligible, or no ballot
+  // is left.
+  bool OfferBallot(Member owner);
   void HandleHandoverRequest(const HandoverRequest& request);
   // Call for an offer that has not won. If this member is not eligible, it asks the monitors for a term instead.
   void HandleLostOffer(const Offer& offer);
@@ -34,10 +40,9 @@ class Takeover {
   TimePoint Poll(Incarnation primary_incarnation, bool is_catching_up);
 
  private:
+  // If this member has handed its own term over without success, it offers a ballot to the other voter.
+  void RedirectHandover();
   bool HasLostPrimary(Incarnation primary_incarnation) const;
-  // Promises the next ballot of `owner`, and sends it the offer. Returns false if either is not eligible, or no ballot
-  // is left.
-  bool OfferBallot(Member owner);
   void SendOffer();
   // Whether the open promise may still end in a ballot, which needs no epoch.
   bool MayAwaitBallot() const;

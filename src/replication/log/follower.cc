@@ -24,9 +24,19 @@ bool MayConfirmEpoch(const Replica& replica, const EpochRequest& request) {
                                         KASKADE_PLANTED_BUG("confirm_down_mark_by_lost_epoch"));
 }
 
+// Rule O: a renewed store may become a voter in place of its earlier generation, without rule V. It must be untrusted
+// then, since a primary admits a learner without evidence that its term is the newest.
+bool MayInheritVote(const Replica& replica) {
+  const Member self = replica.context.self;
+  return !replica.IsTrusted() && !replica.IsVoter() && std::ranges::any_of(replica.row().voters, [&](Member voter) {
+    return voter.node == self.node && replica.MayReturn(voter);
+  });
+}
+
 }  // namespace
 
-Follower::Follower(Replica& replica) : replica_(replica), next_report_time_(replica.now()) {
+Follower::Follower(Replica& replica, std::unique_ptr<CatchUp> suspended_catch_up)
+    : replica_(replica), next_report_time_(replica.now()), suspended_catch_up_(std::move(suspended_catch_up)) {
   // In a term that started after the boot, the no-op follows all that earlier incarnations have acknowledged.
   if (replica.IsTermAfterBoot()) catch_up_index_ = 0;
 }
@@ -49,7 +59,7 @@ bool Follower::RequireAdmission(const Append& append) {
 }
 
 void Follower::CheckCaughtUp() {
-  if (replica_.HasCaughtUp() || !FollowsPrimary()) return;
+  if (replica_.HasCaughtUp() || !FollowsPrimary() || MayInheritVote(replica_)) return;
   const GroupLog& log = replica_.log;
   const LogIndex index = KASKADE_PLANTED_BUG("trust_before_sync") ? matched_index_ : GetDurableMatchedIndex();
   // An index before the base is at most the commit index, but does not show its term.
@@ -74,20 +84,21 @@ void Follower::HandleAppend(Append& append) {
   if (!RequireAdmission(append)) return;
   primary_incarnation_ = append.header.sender_incarnation;
   confirmation_ = std::max(confirmation_, append.confirmation);
+  if (append.durable_commit_index) replica_.durable_commit_indexes[append.header.sender] = *append.durable_commit_index;
   if (append.header.row_version == replica_.row().version) AcceptMark(append.pending_voters);
 
   // A running catch-up checks its own pages against that record.
   const std::optional<ObjectRecord> copied_record = catch_up_ ? std::nullopt : FindCopiedRecord(replica_);
   if (MayHaveDiverged(replica_) && ContradictsCommits(log, copied_record, append.previous, append.entries)) {
     catch_up_.reset();
+    suspended_catch_up_.reset();
     MarkDiverged(replica_);
   }
   const bool matches = replica_.HasHistory() &&
                        (log.Matches(append.previous) ||
                         (KASKADE_PLANTED_BUG("skip_previous_term_check") && append.previous.index <= log.last().index));
-  if (!catch_up_ && !matches && (!replica_.HasHistory() || append.previous.index <= append.base_index)) {
-    catch_up_.emplace(replica_, append.header.sender, primary_incarnation_, /*urgent=*/false);
-  }
+  if (matches) suspended_catch_up_.reset();
+  if (!catch_up_ && !matches && (!replica_.HasHistory() || append.previous.index <= append.base_index)) StartCatchUp();
   if (catch_up_) catch_up_->RaisePurgeLimit(append.retention_index);
   if (catch_up_ || (paused_ && !matches && !append.reply_now)) return SendReply(AppendReply::State::kCatchingUp);
   if (!matches) {
@@ -115,10 +126,27 @@ void Follower::HandleAppend(Append& append) {
   // Only a catch-up can pass the puts that do not fit, and reach the deletes that free space for them.
   if (paused_ && !lacks_all_credit_ && refused_index_ <= append.commit_index) {
     paused_ = false;
-    catch_up_.emplace(replica_, append.header.sender, primary_incarnation_, /*urgent=*/false);
+    StartCatchUp();
   }
   if (paused_ || catch_up_) return SendReply(AppendReply::State::kCatchingUp);
   reply_due_ = reply_due_ || append.reply_now;
+}
+
+void Follower::StartCatchUp() {
+  const Member primary = replica_.row().primary;
+  catch_up_ = std::move(suspended_catch_up_);
+  if (catch_up_) return catch_up_->Resume(primary, primary_incarnation_);
+  catch_up_ = std::make_unique<CatchUp>(replica_, primary, primary_incarnation_, /*urgent=*/false);
+}
+
+void Follower::SuspendCatchUp() {
+  if (std::unique_ptr<CatchUp> catch_up = std::move(catch_up_); catch_up && catch_up->Suspend())
+    suspended_catch_up_ = std::move(catch_up);
+}
+
+std::unique_ptr<CatchUp> Follower::TakeCatchUp() {
+  SuspendCatchUp();
+  return std::move(suspended_catch_up_);
 }
 
 void Follower::AcceptMark(const VoterSet& pending_voters) {
@@ -186,6 +214,7 @@ void Follower::HandleReportRequest(const ReportRequest& request) {
 void Follower::HandleCatchUpReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
   if (!catch_up_ || IsBoundByPromise()) return;
   catch_up_->HandleReply(reply, payloads);
+  if (catch_up_->IsAbandoned()) return StartCatchUp();
   if (!catch_up_->IsDone()) return;
   catch_up_.reset();
   matched_index_ = 0;
@@ -212,7 +241,7 @@ void Follower::Sweep() {
 TimePoint Follower::Poll() {
   const TimePoint deadline = takeover_.Poll(primary_incarnation_, IsCatchingUp());
   if (!IsBoundByPromise()) return std::min(deadline, PollTerm());
-  catch_up_.reset();  // An offer ends this member's part in the term, as a new term does.
+  SuspendCatchUp();  // An offer ends this member's part in the term, as a new term does.
   return deadline;
 }
 
@@ -318,6 +347,8 @@ void Follower::SendReply(AppendReply::State state, LogIndex rejected_index) {
       .confirmation = confirmation_,
       .missing_count = replica_.GetMissingCount() | (replica_.IsLogOnlyOnDisk() ? AppendReply::kLogOnlyFlag : 0),
       .space = replica_.context.store.GetSpaceState()};
+  if (replica_.IsLogOnly() && replica_.context.map.HasVersion(ClusterVersion::kServersAfter030))
+    last_reply_.log_only_index = replica_.GetLogOnlyIndex();
   if (accepted_append_ && MakePosition(replica_.row().term, durable_index) > replica_.acknowledged()) {
     replica_.SetAcknowledgedIndex(durable_index);
   }

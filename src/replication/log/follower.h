@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -12,7 +13,11 @@ namespace kaskade {
 // The role of every member but the primary during one term: reports (rule P), appends (rule W) and catch-up (rule C).
 class Follower {
  public:
-  explicit Follower(Replica& replica);
+  // `suspended_catch_up` is from TakeCatchUp of the previous term, if that was of the same lineage.
+  explicit Follower(Replica& replica, std::unique_ptr<CatchUp> suspended_catch_up = nullptr);
+
+  // Call at the end of the term. Returns null unless a catch-up has progress to keep.
+  std::unique_ptr<CatchUp> TakeCatchUp();
 
   void HandleAppend(Append& append);
   void HandleAdmission(const Admission& admission);
@@ -25,6 +30,7 @@ class Follower {
   std::optional<Member> FindSuccessor() const;
   // Calls Takeover::ReplacePrimary if FindSuccessor names `successor`.
   void ReplacePrimary(NodeId successor);
+  void OfferBallot(Member owner) { takeover_.OfferBallot(owner); }
   void HandleHandoverRequest(const HandoverRequest& request) { takeover_.HandleHandoverRequest(request); }
   void HandleLostOffer(const Offer& offer) { takeover_.HandleLostOffer(offer); }
   // Repeats what the primary may have missed.
@@ -33,7 +39,7 @@ class Follower {
 
   // Rule R. A restarted member first regains the entries that a rollback may have removed (rule O).
   bool MayAnswerReads() const { return FollowsPrimary() && replica_.HasCaughtUp(); }
-  bool IsCatchingUp() const { return catch_up_.has_value(); }
+  bool IsCatchingUp() const { return catch_up_ != nullptr; }
   // Rule L. A catch-up skips releases, and each adds a tombstone to its work, unless it only waits for space.
   bool MayExpireBlobs() const { return catch_up_ ? catch_up_->is_awaiting_space() : MayAnswerReads(); }
   std::string Describe() const;
@@ -44,6 +50,8 @@ class Follower {
   // Rule O. Returns whether the member may follow this term, and otherwise asks the sender of `append` to admit it.
   bool RequireAdmission(const Append& append);
   void CheckCaughtUp();
+  void StartCatchUp();
+  void SuspendCatchUp();
   // Rules V and E: the mark holds at once, and is acknowledged when the disk has the epoch of the row.
   void AcceptMark(const VoterSet& pending_voters);
   RowVersion GetMarkedRowVersion() const;
@@ -78,7 +86,8 @@ class Follower {
   TimePoint next_report_time_;
   std::optional<ReportRequest> report_request_;  // Not yet answered.
   HeapOptional<EpochRequest> epoch_request_;     // Likewise.
-  std::optional<CatchUp> catch_up_;
+  std::unique_ptr<CatchUp> catch_up_;
+  std::unique_ptr<CatchUp> suspended_catch_up_;
   Takeover takeover_{replica_};
 };
 

@@ -88,8 +88,10 @@ void Replicator::HandleReply(const AppendReply& reply) {
     progress.missing_count = reply.missing_count & ~AppendReply::kLogOnlyFlag;
   }
   if (reply.missing_count < AppendReply::kLogOnlyFlag) {
-    // It was empty before it became log-only.
+    // It was behind its start before it became log-only.
     if (reply.commit_index >= progress.log_only_index) progress.log_only_index = 0;
+  } else if (reply.log_only_index) {
+    progress.log_only_index = std::max(progress.log_only_index, *reply.log_only_index);
   } else if (progress.log_only_index == 0) {
     progress.log_only_index = reply.commit_index;
   }
@@ -143,6 +145,14 @@ void Replicator::HandleDisconnect(NodeId node) {
       members_, [this](const Progress& progress) { return IsLiveVoter(progress) && !progress.probing; });
   for (Progress& progress : members_) {
     if (has_quorum && progress.member.node == node) progress.send_time = replica_.now();
+  }
+}
+
+void Replicator::SaveDurableCommitIndexes() const {
+  if (!HasLogOnlyLearner() || !replica_.HasHistory()) return;
+  for (const Progress& progress : members_) {
+    if (!progress.has_replied || !Contains(replica_.row().voters, progress.member)) continue;
+    replica_.durable_commit_indexes[progress.member] = progress.log_only_index == 0 ? progress.durable_commit_index : 0;
   }
 }
 
@@ -380,6 +390,12 @@ void Replicator::Rewind(Progress& progress, LogPosition last, LogIndex commit_in
   progress.send_now = true;
 }
 
+bool Replicator::HasLogOnlyLearner() const {
+  return std::ranges::any_of(members_, [this](const Progress& progress) {
+    return progress.log_only_index != 0 && !Contains(replica_.row().voters, progress.member);
+  });
+}
+
 bool Replicator::AwaitsReply(const Progress& progress) const {
   const bool is_voter = Contains(replica_.row().voters, progress.member);
   return progress.probing || progress.durable_index + 1 < progress.next_index ||
@@ -484,6 +500,8 @@ void Replicator::SendAppend(Progress& progress, LogIndex retention_index, bool w
       .pending_voters = replica_.pending_voters(),
       .confirmation = confirmation_,
       .reply_now = reply_now};
+  if (HasLogOnlyLearner() && replica_.context.map.HasVersion(ClusterVersion::kServersAfter030))
+    append.durable_commit_index = log.durable_commit_index();
   if (with_entries) append.entries = log.CopyEntriesAfter(append.previous.index);
   progress.next_index += append.entries.size();
   progress.send_now = false;

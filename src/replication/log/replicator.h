@@ -75,6 +75,8 @@ class Replicator {
   // Answers the AdmissionRequest with the header `request`.
   void AdmitMember(const GroupHeader& request);
   void HandleDisconnect(NodeId node);
+  // Call at the end of the term. Updates Replica::durable_commit_indexes if a log-only learner may need them.
+  void SaveDurableCommitIndexes() const;
   // Keeps the current entries from committing under the new voters until a disk holds the epoch of the swap, which
   // shows the monitors if etcd loses that epoch.
   void HandleVoterSwap();
@@ -131,6 +133,7 @@ class Replicator {
   bool IsOutdatedRejection(const Progress& progress, const AppendReply& reply) const;
   void Restart(Progress& progress, Incarnation incarnation) const;
   void Rewind(Progress& progress, LogPosition last, LogIndex commit_index) const;
+  bool HasLogOnlyLearner() const;
   bool AwaitsReply(const Progress& progress) const;
   LogIndex GetRetentionIndex() const;
   // Rule C: returns the index through which no member needs a tombstone, apart from `ignored_member` unless it is null.

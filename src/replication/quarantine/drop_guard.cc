@@ -192,7 +192,8 @@ bool DropGuard::SecureUnprovenVersions(LogIndex after_index, LogIndex through_in
     if (version.blob && std::ranges::count(records, version.blob, &ObjectRecord::blob) != 0)
       return Resolution::kSecured;
     // Without a fork, the history contains every acknowledged write.
-    const QuarantineCause cause = may_hold_forked_writes_ ? GetUnprovenCause(version) : QuarantineCause::kTruncated;
+    const bool is_reported = may_hold_forked_writes_ || replica_.context.quarantine.MayBeAcknowledged(version.position);
+    const QuarantineCause cause = is_reported ? GetUnprovenCause(version) : QuarantineCause::kTruncated;
     return replica_.context.quarantine.SecureVersion(replica_.group, version, cause) ? Resolution::kSecured
                                                                                      : Resolution::kPending;
   });

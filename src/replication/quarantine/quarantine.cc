@@ -360,7 +360,7 @@ bool Quarantine::SecureVersion(GroupId group, const ObjectRecord& record, Quaran
 bool Quarantine::SecureEntry(GroupId group, const LogEntry& entry, QuarantineCause cause, bool ignores_space) {
   // No truncation can wait, and it makes as much garbage as these versions need.
   ignores_space |= cause == QuarantineCause::kTruncated;
-  if (entry.record.position.term < override_epoch_) cause = QuarantineCause::kForked;
+  if (MayBeAcknowledged(entry.record.position)) cause = QuarantineCause::kForked;
   bool is_secured = SecureVersion(group, entry.record, cause, entry.payload, ignores_space);
   for (const ObjectRecord& record : entry.GetSideRecords())
     is_secured &= SecureVersion(group, record, cause, std::nullopt, ignores_space);

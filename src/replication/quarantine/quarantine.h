@@ -142,6 +142,8 @@ class Quarantine {
   // Rule E5: an override in `epoch` may have abandoned acknowledged writes, so the truncated entries of earlier terms
   // count as forked.
   void SetOverrideEpoch(Epoch epoch) { override_epoch_ = epoch; }
+  // Whether an entry at `position` may be acknowledged although its group's history lacks it.
+  bool MayBeAcknowledged(LogPosition position) const { return position.term != 0 && position.term < override_epoch_; }
 
  private:
   Store& store_;
