@@ -12,3 +12,4 @@ Terms before the lineage are exempt, since a lineage may start from records that
 **Cost.** One pass over a snapshot's results, only when it drops entries or rebuilds a damaged group. A retained value that follows its term's last request can then count as unproven in a salvage, and is kept as `truncated`.
 
 **Tests.** `test_salvage_omits_a_truncated_write_of_a_replaced_key[*-True]`. `CommitProofsTest` compares the verdicts with every history of up to 8 entries and 4 terms, for every number of expired results.
+`UnprovenTailSalvageTest.FollowsTheTermEndsOfASnapshot` expected such a request to stay unproven. It now expects it to be omitted, and a new case has the requests that the term ends do not cover.

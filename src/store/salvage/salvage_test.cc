@@ -907,7 +907,14 @@ TEST_F(UnprovenTailSalvageTest, FollowsTheTermEndsOfASnapshot) {
   FillLostSegment();
   store_->InstallSnapshot(0, {.applied = {2, 9}, .results = {{.position = {1, 2}}, {.position = {2, 4}}}});
   EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
-  EXPECT_THAT(ScanUnprovenVersions(*store_, 0, 0, 10), testing::ElementsAre(tail_[1].record));
+  EXPECT_THAT(ScanUnprovenVersions(*store_, 0, 0, 10), testing::IsEmpty());
+}
+
+TEST_F(UnprovenTailSalvageTest, ListsTheEntriesBeforeTheFirstTermEndOfASnapshot) {
+  FillLostSegment();
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .results = {{.position = {2, 4}}}});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+  EXPECT_THAT(ScanUnprovenVersions(*store_, 0, 0, 10), testing::ElementsAre(tail_[0].record, tail_[1].record));
 }
 
 TEST_F(UnprovenTailSalvageTest, ServesNoEntryOfAnAbandonedHistory) {
