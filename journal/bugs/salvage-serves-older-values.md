@@ -35,4 +35,4 @@ An upgraded node copies the survivors of 0.2.0 once, at the scrub's rate. None o
 **A regression.** An independent model tester of this fix found that `DeleteVersion` took the unresolved record of a versioned key for its version `null`, since that record is no pointer.
 A delete of the noncurrent version `null` erased it, so the key gave 404 beside a latest version. A get of the proven version `null` gave 500, and an expiry would have moved the record over that version.
 The record now counts as the version `null` only if the key has no other, a get prefers the version's own key, and expiry skips the record in a versioned bucket. Only unresolved keys cost a further read.
-ListObjectVersions still shows the record as an empty version `null` if the key has no real one. `tests/s3/test_unresolved_pointer.py` has the tests.
+ListObjectVersions showed it as an empty version `null` beside the other versions, and now omits it there. `tests/s3/test_unresolved_pointer.py` has the tests.

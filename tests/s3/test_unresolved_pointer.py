@@ -37,6 +37,7 @@ def test_delete_of_the_null_version_leaves_the_key_unresolved(salvaged_cluster):
         s3.delete_object(**KEY, VersionId="null")
         assert get_outcome(s3.get_object, **KEY) == "InternalError"
         assert get_outcome(s3.get_object, **KEY, VersionId="null") != "OK"
+        assert "null" not in [version["VersionId"] for version in s3.list_object_versions(Bucket="clips")["Versions"]]
     for _ in range(2):  # The record can be deleted once the key has no version.
         for version in s3.list_object_versions(Bucket="clips").get("Versions", []):
             s3.delete_object(**KEY, VersionId=version["VersionId"])

@@ -6,6 +6,7 @@
 #include "gateway/multipart/upload_keys.h"
 #include "gateway/s3_request.h"
 #include "gateway/versions/version_store.h"
+#include "map/unresolved_version.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -49,6 +50,12 @@ Task<VersionPage> ListVersions(Storage& storage, const BucketIdentity& bucket, K
   const VersionPage records = co_await ListVersionRecords(storage, bucket, query, id_marker);
   VersionPage page;
   std::ranges::set_union(records.entries, unmoved.entries, std::back_inserter(page.entries), Precedes);
+  // As in DeleteVersion, an unresolved record beside other versions stands for a pointer.
+  const auto is_unresolved_pointer = [](const VersionEntry& previous, const VersionEntry& entry) {
+    return entry.key == previous.key && entry.info && entry.info->key.starts_with(kObjectPrefix) &&
+           IsUnresolvedVersion(entry.info->version);
+  };
+  page.entries.erase(std::unique(page.entries.begin(), page.entries.end(), is_unresolved_pointer), page.entries.end());
   page.end = !records.end || (unmoved.end && Precedes(*unmoved.end, *records.end)) ? unmoved.end : records.end;
   if (page.end) std::erase_if(page.entries, [&](const VersionEntry& entry) { return Precedes(*page.end, entry); });
   if (page.entries.size() > query.max_count) {
