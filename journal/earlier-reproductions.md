@@ -43,7 +43,7 @@ Six scripts did not run: the mixed overload, the listings over 3 million tombsto
 That scan starts at the put's index and has no upper bound, so for a hot key it presumably passes the deletion marker of every later version before it finds a record.
 
 Urgent jobs also all take a step in one turn of the event loop. Limiting that to 16 ([patch](patches/bound-urgent-verifications.patch)) did not help: 2 of 6 runs had a false mark, with it and without. The next attempt should end the scan at the job's last index.
-`tests/cluster/test_hot_key_failover.py` has the workload, and is expected to fail. I did not profile 34df209.
+`tests/cluster/test_hot_key_failover.py` has the workload. I did not profile 34df209. It was [fixed later](bugs/hot-key-stops-all-groups.md).
 
 ## The mixed overload
 

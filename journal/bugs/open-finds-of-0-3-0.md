@@ -21,10 +21,6 @@ False takeovers on busy cores did the same in two audit runs. At 3 million objec
 (2 of 2 runs; 0.01 s if the old copy is gone, or not behind the purge horizon). `MayJoinLog` (`src/replication/catch_up/log_only.cc`) requires an empty copy, so this one is rebuilt at a stand-in's rate.
 Suggested fix: `ChooseSubstitute` prefers a node without a copy, or such a copy may join the log. It must not be deleted, since it may have the last copy of a payload. Test: `tests/promises/test_former_stand_in.py`.
 
-**A node that returns after many deletes hangs.** A group on the modeled hard disk has 120,000 small objects with random keys, and one clip. 20,000 are deleted and purged while a follower is evicted. It goes silent 4 s after its return, and is marked down for up to 35 s (2 of 2 runs).
-It stayed up with 20,000 puts instead, with the clip as the first record, and on tmpfs with 700,000 deletes and no blob. By reading, `RecordInstaller::EraseUnlistedRecords` (`src/replication/catch_up/record_installer.cc`) erases all records before a page's end in one step,
-and each `RecordTable::Set` calls `LoadFromIndex` on the event loop unless all blob and missing records are cached. `PrefetchForInstall` loads only the page's keys. Suggested fix: erase in bounded steps, each after a prefetch. Test: `tests/promises/test_return_after_purged_deletes.py`.
-
 **A node that restarts often never scrubs.** With a restart every 4 minutes, a flipped byte remained after 11 minutes, while another node had repaired its own after 10 (one run). `Scrubber::next_pass_time_` (`src/store/scrub/scrubber.cc`) is not stored, and each start sets it 10 minutes ahead.
 `IndexScrubber` and `HeaderScrubber` do the same. Suggested fix: store the end of the last pass with the scrub's cursor. Test: `tests/promises/test_scrub_with_restarts.py`.
 

@@ -3,12 +3,11 @@
 import pytest
 
 from cluster.harness import assert_no_errors
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 
 
 @pytest.mark.long
 @pytest.mark.cores(4)
-@mark_known_issue("the verification of retried puts scans the index for seconds", is_certain=False)
 def test_retries_of_a_hot_key_cause_no_false_down_mark(unstarted_cluster):
     report = unstarted_cluster.run_bench({
         "cluster": {"nodes": 6, "racks": 3, "groups": 96, "sync_delay_ms": 8, "network_delay_ms": 1,

@@ -7,8 +7,8 @@ import time
 import pytest
 
 from cluster.client_programs import compile_client
-from cluster.harness import run_kaskade
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.harness import run_kaskade, wait_until
+from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory
 
 # Puts 1,000,000 small objects with 200 bytes of metadata.
@@ -42,7 +42,7 @@ int main(int, char** arguments) {
 
 @pytest.mark.long
 @pytest.mark.cores(3)
-@parametrize_trigger(mark_known_issue("the node scans the group's index on its event loop", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_node_stays_up_while_it_discards_a_damaged_blob(start_cluster, tmp_path, has_trigger):
     cluster, clip = start_cluster(nodes=3, groups=1), os.urandom(3_000_000)
     subprocess.run([compile_client(PROGRAM, tmp_path / "program"), cluster.config_path], check=True)
@@ -61,3 +61,5 @@ def test_node_stays_up_while_it_discards_a_damaged_blob(start_cluster, tmp_path,
     time.sleep(10)
     new_lines = cluster.read_log(f"node-{primary}")[log_size:]
     assert_promise("marked down" not in new_lines, new_lines)
+    if has_trigger:
+        wait_until(lambda: "is now missing" in cluster.read_log(f"node-{primary}"), "the node finds the blob's record")

@@ -7,7 +7,7 @@ import pytest
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
 from cluster.harness import run_kaskade
 from cluster.index_servers import set_tombstone_retention
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.faults import apply_faults
 from promises.large_groups import list_followers, wait_for_explanation
@@ -23,7 +23,7 @@ def send_requests(send_request, keys):
 
 @pytest.mark.long
 @pytest.mark.cores(3)
-@parametrize_trigger(mark_known_issue("the node reads its index on its event loop for each record", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_returning_node_stays_up(start_cluster, has_trigger):
     """The control puts new objects instead of deleting the oldest."""
     cluster = start_cluster(nodes=3, groups=1, auto_split="false", eviction_delay_ms=1000)

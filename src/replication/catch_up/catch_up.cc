@@ -12,6 +12,8 @@ namespace kaskade {
 
 using Verdict = HistoryVerifier::Verdict;
 
+constexpr Duration kErasureInterval = 1us;  // Ends the poll, so that other work runs between two steps.
+
 CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation, bool urgent)
     : replica_(replica), urgent_(urgent), reader_(std::in_place, replica, source, source_incarnation) {
   ++replica_.context.counters.catch_ups;
@@ -30,6 +32,7 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
 
 bool CatchUp::Suspend() {
   reader_.reset();
+  if (state_ == State::kErasing) state_ = State::kCopying;
   return state_ == State::kCopying && source_state_ && source_state_->is_complete && !has_skipped_records();
 }
 
@@ -47,6 +50,11 @@ TimePoint CatchUp::Poll() {
   if (reader_->IsAwaitingPage()) return reader_->PollRequest();
   if (replica_.now() < next_request_time_) return next_request_time_;
   if (!context.store.HasCredit(SpaceUse::kDelete)) return replica_.now() + kPagePollInterval;
+  if (state_ == State::kErasing) {
+    if (!installer_.IsErasureReady() || context.store.IsBacklogged()) return replica_.now() + kPagePollInterval;
+    HandleOutcome(installer_.ContinueErasure());
+    return replica_.now() + kErasureInterval;
+  }
   if (state_ == State::kAwaitingQuarantine) {
     if (context.quarantine.IsBusy()) {
       reader_->ReleaseSlot();
@@ -92,11 +100,7 @@ bool CatchUp::HandlePage(const CatchUpReply& page, const PackedPayloads& payload
   RecordSourceState(page);
   verifier_.CollectUnlistedRecords(page);
   const RecordInstaller::Outcome outcome = installer_.InstallPage(page, payloads, verifier_.verify_only_index());
-  if (outcome == RecordInstaller::Outcome::kAwaitingQuarantine) {
-    state_ = State::kAwaitingQuarantine;
-    // It waits for a payload that is unreadable.
-    if (!replica_.context.quarantine.IsBusy()) next_request_time_ = replica_.now() + replica_.options().resend_interval;
-  }
+  HandleOutcome(outcome);
   if (outcome != RecordInstaller::Outcome::kInstalled) return false;
   // The group waits for this primary, and the source already holds what does not fit here.
   if (urgent_ && has_skipped_records())
@@ -164,6 +168,18 @@ void CatchUp::FinishJoin(const CatchUpReply& page) {
   }
   JoinLog(replica_, page.snapshot);
   state_ = State::kDone;
+}
+
+void CatchUp::HandleOutcome(RecordInstaller::Outcome outcome) {
+  state_ = State::kCopying;
+  if (outcome == RecordInstaller::Outcome::kErasing) {
+    state_ = State::kErasing;
+    reader_->ReleaseSlot();
+  } else if (outcome == RecordInstaller::Outcome::kAwaitingQuarantine) {
+    state_ = State::kAwaitingQuarantine;
+    // It waits for a payload that is unreadable.
+    if (!replica_.context.quarantine.IsBusy()) next_request_time_ = replica_.now() + replica_.options().resend_interval;
+  }
 }
 
 bool CatchUp::HandleLastPage(const CatchUpReply& page) {

@@ -38,6 +38,7 @@ class CatchUp {
   enum class State : uint8_t {
     kJoiningLog,  // A stand-in asks only for the snapshot. See JoinLog.
     kCopying,
+    kErasing,  // It erases the own records that the current page does not list, and then requests that again.
     kAwaitingQuarantine,  // It requests the current page again once the quarantine has copied what that displaces.
     kAwaitingSpace,  // A pass that skipped records has reached the source's newest one, and follows the later ones.
     kAbandoned,
@@ -59,6 +60,7 @@ class CatchUp {
   bool AcceptNewSource(const CatchUpReply& page);
   void StartJoin();
   void FinishJoin(const CatchUpReply& page);
+  void HandleOutcome(RecordInstaller::Outcome outcome);
   void CheckPurgeHorizon(const CatchUpReply& page);
   // Whether `page` starts after records that this copy needs, since its source is log-only.
   bool OmitsRecords(const CatchUpReply& page) const;

@@ -28,7 +28,9 @@ void CopyReporter::HandleRequest(const CopyRequest& request) {
   check.is_answered = false;
   check.expiry_time = replica_.now() + replica_.options().request_hold_time + replica_.options().resend_interval;
   if (inserted) check.sequence = replica_.SyncRepairs();
-  if (query.verify && !check.verification && !KASKADE_PLANTED_BUG("confirm_unread_payload")) {
+  if (!query.verify || check.verification || KASKADE_PLANTED_BUG("confirm_unread_payload")) return;
+  // A replaced version has no payload to read, and the scan for it would pass every later version of a hot key.
+  if (const auto stored = store.Lookup(replica_.group, query.key); stored && stored->record.position.index <= index) {
     check.verification = replica_.context.host.VerifyPayloads(
         {.group = replica_.group, .after_index = index - 1, .through_index = index, .is_urgent = true});
   }

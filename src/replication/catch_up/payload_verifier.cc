@@ -8,6 +8,7 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kMaxIdleJobCount = 4;
+constexpr size_t kMaxStepCountPerPoll = 64;  // A step may seek in every run of the index.
 
 }  // namespace
 
@@ -23,6 +24,7 @@ TimePoint PayloadVerifier::PollJobs() {
   });
   TimePoint deadline = kNever;
   size_t free_count = pacer_.HasClientTraffic() ? 1 : kMaxIdleJobCount;
+  size_t step_count = 0;
   for (Job& job : jobs_) {
     Verification& verification = *job.verification;
     TimePoint start_time = job.retry_time;
@@ -36,7 +38,7 @@ TimePoint PayloadVerifier::PollJobs() {
                                                       : job.records.front().position.index - 1;
     if (verification.IsDone()) {
       groups_.Wake(verification.group);
-    } else if (now >= start_time) {
+    } else if (now >= start_time && step_count++ < kMaxStepCountPerPoll) {
       job.is_waiting = true;
       job.records.empty() ? LoadPage(job) : job.records.front().blob ? ReadBlobChunk(job) : ReadInlinePayloads(job);
     }

@@ -28,14 +28,40 @@ bool IsSalvagedCopy(const ObjectRecord& stored, const ObjectRecord& record) {
   return IsSalvagedPosition(stored.position, record.position) && stored.key == record.key;
 }
 
+LogIndex GetLastCoveredIndex(const CatchUpReply& page) {
+  if (page.is_last) return UINT64_MAX;
+  return page.records.empty() ? page.after_index : page.records.back().position.index;
+}
+
+// One step suffices unless `page` lacks many of the own records in its range.
+size_t GetErasureStepSize(const NodeContext& context, const CatchUpReply& page) {
+  return page.records.size() + context.options.catch_up_page_records;
+}
+
 }  // namespace
+
+void PrefetchUnlistedRecords(NodeContext& context, std::shared_ptr<const CatchUpReply> page, LogIndex after_index,
+                             std::function<void()> done) {
+  const GroupId group = page->header.group;
+  const ScanQuery query{.after_index = after_index, .limit = GetErasureStepSize(context, *page)};
+  Store& store = context.store;
+  store.PrefetchScan(group, query, [&store, group, query, page = std::move(page), done = std::move(done)] {
+    const auto erasures = std::make_shared<std::vector<ObjectRecord>>();
+    for (ObjectRecord& record : store.ScanByIndex(group, query.after_index, query.limit)) {
+      if (record.position.index > GetLastCoveredIndex(*page) || IsVersionListed(page->records, record)) continue;
+      // To the store an erasure is like a newer version of the key.
+      erasures->push_back({.position = {.index = kEndOfLog}, .kind = EntryKind::kDelete, .key = std::move(record.key)});
+    }
+    store.PrefetchForInstall(group, *erasures, [erasures, done] { done(); });
+  });
+}
 
 Outcome RecordInstaller::InstallPage(const CatchUpReply& page, const PackedPayloads& payloads,
                                      LogIndex verify_only_index) {
   const bool is_rebuilding = IsRebuilding(replica_.log);
   if (is_rebuilding) {
     if (page.after_index == 0 || !drop_guard_) drop_guard_.emplace(replica_, page);
-    if (const Outcome outcome = EraseUnlistedRecords(page); outcome != Outcome::kInstalled) return outcome;
+    if (const Outcome outcome = StartErasure(page); outcome != Outcome::kInstalled) return outcome;
     if (const Outcome outcome = SecureReplacedRecords(page); outcome != Outcome::kInstalled) return outcome;
   }
   std::vector<Bytes> received = payloads.SplitChunk();
@@ -135,31 +161,46 @@ void RecordInstaller::RequestBlobReleases(const std::vector<RequestResult>& sour
   }
 }
 
+Outcome RecordInstaller::StartErasure(const CatchUpReply& page) {
+  if (!drop_guard_->SecureUnprovenVersions(page.after_index, GetLastCoveredIndex(page), page.records))
+    return Outcome::kAwaitingQuarantine;
+  erasure_ = {.cursor = page.after_index};
+  return EraseUnlistedRecords(page);
+}
+
+Outcome RecordInstaller::ContinueErasure() {
+  const std::shared_ptr<const CatchUpReply> page = erasure_.page;
+  const Outcome outcome = IsRebuilding(replica_.log) ? EraseUnlistedRecords(*page) : Outcome::kInstalled;
+  if (outcome != Outcome::kErasing) erasure_ = {};
+  return outcome;
+}
+
 Outcome RecordInstaller::EraseUnlistedRecords(const CatchUpReply& page) {
   Store& store = replica_.context.store;
-  const size_t limit = replica_.options().catch_up_page_records;
-  const LogIndex page_end = page.records.empty() ? page.after_index : page.records.back().position.index;
-  if (!drop_guard_->SecureUnprovenVersions(page.after_index, page.is_last ? UINT64_MAX : page_end, page.records))
-    return Outcome::kAwaitingQuarantine;
-  size_t unsecured_count = 0;
-  for (LogIndex cursor = page.after_index; unsecured_count < limit;) {
-    const std::vector<ObjectRecord> records = store.ScanByIndex(replica_.group, cursor, limit);
-    for (const ObjectRecord& record : records) {
-      cursor = record.position.index;
-      if (!page.is_last && cursor > page_end)
-        return unsecured_count == 0 ? Outcome::kInstalled : Outcome::kAwaitingQuarantine;
-      if (IsVersionListed(page.records, record)) continue;
-      if (!store.HasCredit(SpaceUse::kDelete)) return Outcome::kStorePaused;
-      if (!drop_guard_->SecureRecord(record)) {
-        ++unsecured_count;
-        continue;
-      }
-      KASKADE_COVER("catch-up: erase a record that the source does not list");
-      store.EraseRecord(replica_.group, record.key);
+  const size_t limit = GetErasureStepSize(replica_.context, page);
+  const std::vector<ObjectRecord> records = store.ScanByIndex(replica_.group, erasure_.cursor, limit);
+  for (const ObjectRecord& record : records) {
+    erasure_.cursor = record.position.index;
+    if (erasure_.cursor > GetLastCoveredIndex(page)) break;
+    if (IsVersionListed(page.records, record)) continue;
+    if (!store.HasCredit(SpaceUse::kDelete)) return Outcome::kStorePaused;
+    if (!drop_guard_->SecureRecord(record)) {
+      ++erasure_.unsecured_count;
+      continue;
     }
-    if (records.size() < limit) break;
+    KASKADE_COVER("catch-up: erase a record that the source does not list");
+    store.EraseRecord(replica_.group, record.key);
   }
-  return unsecured_count == 0 ? Outcome::kInstalled : Outcome::kAwaitingQuarantine;
+  if (records.size() < limit || erasure_.cursor >= GetLastCoveredIndex(page) ||
+      erasure_.unsecured_count >= replica_.options().catch_up_page_records) {
+    return erasure_.unsecured_count == 0 ? Outcome::kInstalled : Outcome::kAwaitingQuarantine;
+  }
+  KASKADE_COVER("catch-up: erase records in several steps");
+  if (!erasure_.page) erasure_.page = std::make_shared<const CatchUpReply>(page);
+  erasure_.is_prefetched = std::make_shared<bool>(false);
+  PrefetchUnlistedRecords(replica_.context, erasure_.page, erasure_.cursor,
+                          [is_prefetched = erasure_.is_prefetched] { *is_prefetched = true; });
+  return Outcome::kErasing;
 }
 
 Outcome RecordInstaller::SecureReplacedRecords(const CatchUpReply& page) {

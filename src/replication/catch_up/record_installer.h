@@ -20,17 +20,25 @@ inline bool IsRebuilding(const GroupLog& log) {
 // An `urgent` transfer also uses the space for urgent puts.
 bool HasSpaceForRecords(const Replica& replica, bool urgent);
 
+// Loads what a rebuild needs for one step over the own records after `after_index` that `page` does not list.
+void PrefetchUnlistedRecords(NodeContext& context, std::shared_ptr<const CatchUpReply> page, LogIndex after_index,
+                             std::function<void()> done);
+
 // Rule C: writes the pages of one catch-up to the store. It skips the records that do not fit, and in a rebuild erases
 // those that the source does not list.
 class RecordInstaller {
  public:
   // After any but the first, the page must be requested again.
-  enum class Outcome : uint8_t { kInstalled, kStorePaused, kAwaitingQuarantine };
+  enum class Outcome : uint8_t { kInstalled, kStorePaused, kAwaitingQuarantine, kErasing };
 
   RecordInstaller(Replica& replica, bool urgent) : replica_(replica), urgent_(urgent) {}
 
   // Leaves out the records through `verify_only_index`. `payloads` are those of a RefillReply, or none.
   Outcome InstallPage(const CatchUpReply& page, const PackedPayloads& payloads, LogIndex verify_only_index);
+  // After kErasing, the page's range has more own records than one step may erase. Call ContinueErasure until it
+  // returns anything else, each time once IsErasureReady.
+  bool IsErasureReady() const { return *erasure_.is_prefetched; }
+  Outcome ContinueErasure();
   // Call before the log gives up its position. After rule X, its tail may hold the last copy of a payload.
   void KeepTailPayloads() { dropped_tail_ = replica_.log.CopyUnappliedEntries(); }
   void StartPass() { has_skipped_records_ = false; }
@@ -47,6 +55,15 @@ class RecordInstaller {
   bool has_skipped_records() const { return has_skipped_records_; }
 
  private:
+  struct Erasure {
+    LogIndex cursor = 0;
+    size_t unsecured_count = 0;
+    std::shared_ptr<const CatchUpReply> page;  // These two are set once a step has returned kErasing.
+    std::shared_ptr<bool> is_prefetched;
+  };
+
+  Outcome StartErasure(const CatchUpReply& page);
+  // Takes one step of `erasure_`, and prefetches the next. Returns kInstalled at the end of the range of `page`.
   Outcome EraseUnlistedRecords(const CatchUpReply& page);
   Outcome SecureReplacedRecords(const CatchUpReply& page);
   // Returns false unless `record` is a tombstone that no member needs and that the store has no space to retain.
@@ -65,6 +82,7 @@ class RecordInstaller {
   LogIndex purge_limit_ = 0;
   LogIndex omitted_index_ = 0;  // The highest index and time among the omitted tombstones.
   TombstoneTimes omitted_times_;
+  Erasure erasure_;
   std::optional<DropGuard> drop_guard_;  // From the first page of a rebuild on.
   // The unused blobs at the first skip of the pass, by their release key. No skipped record or entry uses one.
   std::map<std::string, RequestId> releasable_blobs_;

@@ -504,6 +504,7 @@ void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, S
   }
   if (status.ok()) {
     completion_counts_[GetCompletionSlot(key.second)] = ++completion_count_;
+    user_search_.RemoveBlob(blob_key);
     staged_blobs_.erase(key);
   } else {
     DropStagedBlob(key);
@@ -582,18 +583,12 @@ void BlobStore::DiscardDamagedBlob(BlobKey blob, const std::optional<std::string
     state_.has_kept_payloads = true;
     return;
   }
+  if (!key && !state_.released_blobs.contains(blob)) return user_search_.AddBlob(blob);
   for (GroupStorage* group : groups) {
-    if (state_.released_blobs.contains(blob)) return;
-    std::optional<std::string> user_key = key;
-    if (!user_key) {
-      group->records.Scan({.limit = SIZE_MAX}, [&](const RecordView& record) {
-        if (record.blob == blob.id) user_key = record.key;
-        return !user_key;
-      });
-    }
-    const CachedRecord* record = user_key ? group->records.Find(*user_key) : nullptr;
+    if (!key || state_.released_blobs.contains(blob)) return;
+    const CachedRecord* record = group->records.Find(*key);
     if (record != nullptr && record->Parse().blob == blob.id)
-      state_.MarkMissing(group->header.id, *user_key, record->Parse().position, 0);
+      state_.MarkMissing(group->header.id, *key, record->Parse().position, 0);
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "store/blob/blob_file.h"
 #include "store/blob/blob_remover.h"
+#include "store/blob/blob_user_search.h"
 #include "store/blob/pack_writer.h"
 #include "store/disk/store_state.h"
 
@@ -46,7 +47,7 @@ class BlobStore {
   void ReadBlob(GroupId group, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
                 Verifier verifier, Store::ReadCallback done);
 
-  // Makes the blob incomplete and its record missing. Without `key` it must search the groups for the record.
+  // Makes the blob incomplete and its record missing. Without `key` that follows a search in the background.
   void DiscardDamagedBlob(BlobKey blob, const std::optional<std::string>& key);
   std::vector<DamagedBlob> ListDamagedBlobs() const;
   // Makes `blob`, whose whole file was verified, complete and unused, if it is still needed.
@@ -150,6 +151,7 @@ class BlobStore {
   SpaceMonitor& space_;
   PackWriter pack_writer_{context_};
   BlobRemover remover_{state_, space_, [this](BlobKey key) { open_files_.erase(key); }};
+  BlobUserSearch user_search_{state_, [this](BlobKey blob, const std::string& key) { DiscardDamagedBlob(blob, key); }};
   std::map<StagedKey, StagedBlob> staged_blobs_;
   std::set<BlobKey> damaged_unused_blobs_;  // A start forgets this, and a later read finds the damage again.
   std::deque<std::pair<Sequence, BlobKey>> provisional_blobs_;  // With the sequences of their registrations.

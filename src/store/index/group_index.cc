@@ -93,7 +93,8 @@ Status GroupIndex::MergeInstances(const IndexRange& range, const EntryVisitor& v
     const GroupInstance instance = rank == 0 ? instance_ : sources_[rank - 1];
     const std::string first_key = MakeIndexKey(instance, range.space, range.first);
     if (index_.IsHidden(first_key)) continue;
-    cursors.push_back({{version->runs, wait}, MakeIndexKey(instance, range.space, range.prefix), rank != 0});
+    cursors.push_back(
+        {{version->runs, wait, ResultValues::kOmitted}, MakeIndexKey(instance, range.space, range.prefix), rank != 0});
     KASKADE_RETURN_IF_ERROR(cursors.back().entries.Seek(first_key));
   }
   const auto holds_own_record = [&](const InstanceCursor& cursor) {

@@ -10,6 +10,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/status.h"
+#include "store/index/index_keys.h"
 
 namespace kaskade {
 namespace {
@@ -18,6 +19,8 @@ constexpr size_t kMinBlockBytes = 640;  // A lookup reads, verifies and searches
 constexpr size_t kMinBlockBytesToCompress = 2048;
 constexpr size_t kWriteBytes = size_t{256} << 10;
 constexpr uint32_t kMaxReadaheadBlocks = 256;
+constexpr uint32_t kMaxReadaheadBytesPerBlock = 4096;  // On average, so that large blocks are read only when reached.
+constexpr size_t kMinBytesToAbridge = 8192;
 constexpr uint64_t kMaxFileBytes = uint64_t{32} << 20;
 constexpr size_t kMaxBlockCount = 0xFFFF;  // A slot has 16 bits for it.
 
@@ -174,8 +177,14 @@ void IndexFile::PlanLookup(uint64_t hash, ReadPlan& plan) const {
 
 Result<bool> IndexFile::FindInBlock(uint32_t block, std::string_view key, DiskWait wait, std::string& buffer,
                                     IndexValue& value) const {
-  KASKADE_RETURN_IF_ERROR(ReadBlocks(block, block + 1, wait, buffer));
-  std::string_view entries = GetBlockEntries(buffer, buffer);
+  std::string_view entries;
+  if (const std::string* abridged = IsResultKey(key) ? nullptr : FindAbridgedBlock(block)) {
+    entries = buffer = *abridged;
+  } else {
+    KASKADE_RETURN_IF_ERROR(ReadBlocks(block, block + 1, wait, buffer));
+    entries = GetBlockEntries(buffer, buffer);
+    AbridgeBlock(block, entries);
+  }
   // `matched_size` is what the previous entry's key shares with `key`, so no key has to be assembled.
   for (size_t matched_size = 0; !entries.empty();) {
     const BlockEntry entry = TakeBlockEntry(entries);
@@ -188,17 +197,65 @@ Result<bool> IndexFile::FindInBlock(uint32_t block, std::string_view key, DiskWa
   return false;
 }
 
-Status IndexFileCursor::Seek(const IndexFile& file, std::string_view key, DiskWait wait) {
+const std::string* IndexFile::FindAbridgedBlock(uint32_t block) const {
+  if (!has_abridged_blocks_) return nullptr;
+  const std::lock_guard lock(mutex_);
+  const auto found = abridged_blocks_.find(block);
+  return found == abridged_blocks_.end() ? nullptr : &found->second;
+}
+
+// A large entry ends its block.
+void IndexFile::AbridgeBlock(uint32_t block, std::string_view entries) const {
+  if (entries.size() < kMinBytesToAbridge) return;
+  std::string key;
+  BlockEntry entry;
+  size_t last_offset = 0;
+  for (std::string_view rest = entries; !rest.empty();) {
+    last_offset = entries.size() - rest.size();
+    entry = TakeBlockEntry(rest);
+    key.resize(entry.shared_size);
+    key.append(entry.key_suffix);
+  }
+  if (!entry.value || !IsResultKey(key)) return;
+  std::string abridged(entries.substr(0, last_offset));
+  Encoder(abridged).Write(BlockEntry{entry.shared_size, entry.key_suffix, std::string_view()});
+  const std::lock_guard lock(mutex_);
+  abridged_blocks_.try_emplace(block, std::move(abridged));
+  has_abridged_blocks_ = true;
+}
+
+Status IndexFileCursor::Seek(const IndexFile& file, std::string_view key, DiskWait wait, ResultValues results) {
   const std::vector<std::string>& seek_keys = file.directory_.seek_keys;
   const auto next_seek_key = std::upper_bound(seek_keys.begin() + 1, seek_keys.end(), key);
   file_ = &file;
   wait_ = wait;
+  results_ = results;
   next_block_ = static_cast<uint32_t>(next_seek_key - seek_keys.begin() - 1) * IndexFile::kBlocksPerSeekKey;
   first_buffered_block_ = buffered_end_ = next_block_;
+  readahead_count_ = 0;
   entries_ = {};
   do {
     KASKADE_RETURN_IF_ERROR(Advance());
   } while (is_valid() && key_ < key);
+  return {};
+}
+
+Status IndexFileCursor::LoadBlock(uint32_t block) {
+  if (const std::string* abridged = FindAbridgedBlock(block)) {
+    entries_ = *abridged;
+    return {};
+  }
+  if (block >= buffered_end_) {
+    const uint32_t* offsets = file_->tables_.data();
+    readahead_count_ = std::clamp(2 * readahead_count_, IndexFile::kBlocksPerSeekKey, kMaxReadaheadBlocks);
+    first_buffered_block_ = block;
+    buffered_end_ = std::min(block + readahead_count_, file_->info_.block_count);
+    const uint32_t max_bytes = readahead_count_ * kMaxReadaheadBytesPerBlock;
+    while (buffered_end_ > block + 1 && offsets[buffered_end_] - offsets[block] > max_bytes) --buffered_end_;
+    KASKADE_RETURN_IF_ERROR(file_->ReadBlocks(block, buffered_end_, wait_, buffer_));
+  }
+  entries_ = GetBlockEntries(ViewBytes(file_->GetBlock(buffer_, first_buffered_block_, block)), decompressed_);
+  if (results_ == ResultValues::kOmitted) file_->AbridgeBlock(block, entries_);
   return {};
 }
 
@@ -208,15 +265,7 @@ Status IndexFileCursor::Advance() {
       file_ = nullptr;
       return {};
     }
-    if (next_block_ == buffered_end_) {
-      const uint32_t count =
-          std::clamp(2 * (buffered_end_ - first_buffered_block_), IndexFile::kBlocksPerSeekKey, kMaxReadaheadBlocks);
-      first_buffered_block_ = next_block_;
-      buffered_end_ = std::min(next_block_ + count, file_->info_.block_count);
-      KASKADE_RETURN_IF_ERROR(file_->ReadBlocks(first_buffered_block_, buffered_end_, wait_, buffer_));
-    }
-    entries_ =
-        GetBlockEntries(ViewBytes(file_->GetBlock(buffer_, first_buffered_block_, next_block_++)), decompressed_);
+    KASKADE_RETURN_IF_ERROR(LoadBlock(next_block_++));
   }
   const BlockEntry entry = TakeBlockEntry(entries_);
   key_.resize(entry.shared_size);

@@ -4,7 +4,9 @@
 // (docs/formats.md).
 
 #include <atomic>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -47,6 +49,10 @@ Result<std::shared_ptr<File>> WriteTemporaryFile(FileSystem& file_system, const 
 
 // Whether a read may wait for the disk. One that may not yields kUnavailable instead.
 enum class DiskWait : bool { kForbidden, kAllowed };
+
+// Whether a cursor needs the values of the key space kResults. They can take megabytes each, and lie between the
+// records of two groups. With kOmitted they may be empty.
+enum class ResultValues : bool { kOmitted, kIncluded };
 
 // Keeps its tables in memory: 5 bytes for each hashed key, or 20 with locators, and 1% of the blocks' size. Reads
 // reconstruct damaged bytes from the parity, and yield kCorrupted if they cannot. Thread-safe.
@@ -106,6 +112,10 @@ class IndexFile {
     return std::span(buffer).subspan(tables_[block] - tables_[first], tables_[block + 1] - tables_[block]);
   }
   Status ReconstructBlocks(uint32_t first, uint32_t end, std::string& buffer) const;
+  // Returns the entries of `block` with an empty value in place of its large one, or null if it has not been abridged.
+  const std::string* FindAbridgedBlock(uint32_t block) const;
+  // Keeps the `entries` of `block` for FindAbridgedBlock, if the last is a large value of the key space kResults.
+  void AbridgeBlock(uint32_t block, std::string_view entries) const;
 
   const std::shared_ptr<File> file_;
   const IndexFileInfo info_;
@@ -114,13 +124,17 @@ class IndexFile {
   const std::vector<PayloadLocator> locators_;  // One for each slot, or none if all would be empty.
   mutable std::atomic<bool> lacks_parity_;
   mutable std::atomic<bool> needs_rewrite_ = false;
+  mutable std::atomic<bool> has_abridged_blocks_ = false;
+  mutable std::mutex mutex_;
+  mutable std::map<uint32_t, std::string> abridged_blocks_;  // Guarded by `mutex_`. No element changes.
 };
 
 // Reads the entries of one file in order. The file must outlive it.
 class IndexFileCursor {
  public:
   // Moves to the first entry at or after `key`.
-  Status Seek(const IndexFile& file, std::string_view key, DiskWait wait = DiskWait::kAllowed);
+  Status Seek(const IndexFile& file, std::string_view key, DiskWait wait = DiskWait::kAllowed,
+              ResultValues results = ResultValues::kIncluded);
   Status Advance();
 
   bool is_valid() const { return file_ != nullptr; }
@@ -129,12 +143,21 @@ class IndexFileCursor {
   IndexValue value() const { return value_; }
 
  private:
+  // Sets `entries_` to those of `block`.
+  Status LoadBlock(uint32_t block);
+  // Returns null unless the cursor may use the abridged form of `block`.
+  const std::string* FindAbridgedBlock(uint32_t block) const {
+    return results_ == ResultValues::kOmitted ? file_->FindAbridgedBlock(block) : nullptr;
+  }
+
   const IndexFile* file_ = nullptr;
   DiskWait wait_ = DiskWait::kAllowed;
+  ResultValues results_ = ResultValues::kIncluded;
   std::string buffer_;
   std::string decompressed_;
   uint32_t first_buffered_block_ = 0;
   uint32_t buffered_end_ = 0;
+  uint32_t readahead_count_ = 0;  // The limit of the latest read, in blocks.
   uint32_t next_block_ = 0;
   std::string_view entries_;  // The rest of the current block.
   std::string key_;

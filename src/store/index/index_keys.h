@@ -34,6 +34,9 @@ inline std::string MakeCheckpointKey() { return MakeIndexKey(0, IndexKeySpace::k
 // The lowest key above all keys of the key space.
 std::string MakeIndexLimit(GroupInstance instance, IndexKeySpace space);
 GroupInstance ParseIndexKeyInstance(std::string_view key);
+inline bool IsResultKey(std::string_view key) {
+  return key.size() > sizeof(GroupInstance) && key[sizeof(GroupInstance)] == static_cast<char>(IndexKeySpace::kResults);
+}
 // Whether the key is not only scanned: it is in kByKey or kResults, or in kByIndex with a long suffix.
 bool IsPointLookupKey(std::string_view key);
 

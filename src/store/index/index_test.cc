@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "store/index/index_keys.h"
 #include "store/index/record_index.h"
 #include "support/store/store_fixture.h"
 
@@ -61,6 +62,37 @@ TEST_P(IndexFileTest, FindsAndSeeksLikeSortedMap) {
     }
     ASSERT_FALSE(cursor.is_valid());
   }
+}
+
+// The damage shows which calls read the large block.
+TEST_P(IndexFileTest, ScansAndLookupsOfRecordsReadLargeResultsOnlyOnce) {
+  const std::string before = MakeIndexKey(1, IndexKeySpace::kByKey, "before");
+  const std::string results = MakeIndexKey(1, IndexKeySpace::kResults, 1);
+  const std::string after = MakeIndexKey(2, IndexKeySpace::kByKey, "after");
+  std::string large_value(size_t{1} << 20, '\0');
+  for (char& byte : large_value) byte = static_cast<char>(random_());
+  entries_ = {{before, "first"}, {results, large_value}, {after, "second"}};
+  const std::shared_ptr<const IndexFile> file = WriteFile(0);
+  const auto seek = [&](const std::string& key, ResultValues values) {
+    IndexFileCursor cursor;
+    return cursor.Seek(*file, key, DiskWait::kAllowed, values).ok() ? std::string(cursor.value().value()) : "error";
+  };
+  std::string buffer;
+  IndexValue value;
+  EXPECT_EQ(seek(after, ResultValues::kOmitted), "second");
+  EXPECT_TRUE(seek(results, ResultValues::kIncluded) == large_value);
+  EXPECT_TRUE(*file->Find(results, ComputeWeakHash(results), DiskWait::kAllowed, buffer, value));
+  EXPECT_TRUE(value == large_value);
+  EXPECT_FALSE(file->needs_rewrite());
+
+  FlipBit(GetPath(), large_value.size() / 2, 0);
+  EXPECT_EQ(seek(before, ResultValues::kOmitted), "first");
+  EXPECT_EQ(seek(after, ResultValues::kOmitted), "second");
+  EXPECT_TRUE(*file->Find(before, ComputeWeakHash(before), DiskWait::kAllowed, buffer, value));
+  EXPECT_EQ(value, "first");
+  EXPECT_FALSE(file->needs_rewrite());
+  EXPECT_EQ(seek(after, ResultValues::kIncluded), "second");
+  EXPECT_TRUE(file->needs_rewrite());
 }
 
 TEST_P(IndexFileTest, ReadsTheSameAfterDamageOfAnyByte) {

@@ -7,8 +7,7 @@
 namespace kaskade {
 
 bool IsRecordKeyOf(std::string_view key, std::span<const GroupInstance> instances) {
-  return !instances.empty() && static_cast<IndexKeySpace>(key[sizeof(GroupInstance)]) != IndexKeySpace::kResults &&
-         std::ranges::binary_search(instances, ParseIndexKeyInstance(key));
+  return !instances.empty() && !IsResultKey(key) && std::ranges::binary_search(instances, ParseIndexKeyInstance(key));
 }
 
 IndexUpdate::IndexUpdate(RunWriter& writer, const IndexVersion& base, std::span<const GroupInstance> replaced_instances)

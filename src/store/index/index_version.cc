@@ -43,7 +43,7 @@ Status MergingCursor::Seek(std::string_view key) {
     const std::string_view first_key = std::max<std::string_view>(key, source.run->first_key);
     source.file = source.run->FindFile(first_key);
     if (source.file == std::span(source.run->files).end()) continue;
-    KASKADE_RETURN_IF_ERROR(source.cursor.Seek(**source.file, first_key, wait_));
+    KASKADE_RETURN_IF_ERROR(source.cursor.Seek(**source.file, first_key, wait_, results_));
     order_.insert(order_.begin(), &source);
     SortSource(0);
   }
@@ -59,7 +59,7 @@ Status MergingCursor::AdvanceSource(size_t rank) {
   Source& source = *order_[rank];
   KASKADE_RETURN_IF_ERROR(source.cursor.Advance());
   if (!source.cursor.is_valid() && ++source.file != std::span(source.run->files).end()) {
-    KASKADE_RETURN_IF_ERROR(source.cursor.Seek(**source.file, {}, wait_));
+    KASKADE_RETURN_IF_ERROR(source.cursor.Seek(**source.file, {}, wait_, results_));
   }
   if (source.cursor.is_valid()) {
     SortSource(rank);

@@ -46,7 +46,8 @@ struct IndexVersion {
 // Reads the entries that count in `runs`, deletions included, in key order. The runs must outlive it.
 class MergingCursor {
  public:
-  MergingCursor(std::span<const SortedRun> runs, DiskWait wait) : wait_(wait), sources_(runs.begin(), runs.end()) {}
+  MergingCursor(std::span<const SortedRun> runs, DiskWait wait, ResultValues results = ResultValues::kIncluded)
+      : wait_(wait), results_(results), sources_(runs.begin(), runs.end()) {}
 
   // Moves to the first entry at or after `key`. Call it once.
   Status Seek(std::string_view key);
@@ -71,6 +72,7 @@ class MergingCursor {
   void SortSource(size_t rank);
 
   const DiskWait wait_;
+  const ResultValues results_;
   std::vector<Source> sources_;
   std::vector<Source*> order_;  // Those that are not exhausted: by key, and newest first.
 };

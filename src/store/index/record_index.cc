@@ -47,7 +47,7 @@ Status RecordIndex::ScanEntries(std::string_view begin, std::string_view end, Di
                                 const EntryVisitor& visit) const {
   if (IsHidden(begin)) return {};
   const std::shared_ptr<const IndexVersion> version = directory_.GetVersion();
-  MergingCursor cursor(version->runs, wait);
+  MergingCursor cursor(version->runs, wait, ResultValues::kOmitted);
   Status status = cursor.Seek(begin);
   for (; status.ok() && cursor.is_valid() && cursor.key() < end; status = cursor.Advance()) {
     if (!visit(cursor.key(), cursor.value())) break;
