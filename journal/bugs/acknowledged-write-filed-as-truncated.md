@@ -14,7 +14,8 @@
 | Report an entry if both other voters have booted since its term, or a new leader has skipped epochs | That holds after ordinary crashes too, and each false report blocks `remove` |
 | Mark the absent nodes as diverged | An override beside an intact etcd would cost their copies |
 
-**What remains.** A restore of machines with their memory that needs no override leaves no evidence at all. A running node that gets the map from a peer before it hears a monitor can truncate first.
+**What remains.** A restore of machines with their memory that needs no override leaves no evidence at all.
+A relay could also bring a running node the map before a monitor's notice, so no update across an override is relayed (`LargeClusterTest.UpdateAcrossAnOverrideIsNotRelayed`). Other peers supply no epoch after a skip. A booting node still has that race with its relay.
 
 **Cost.** After an override, entries that never committed can be reported too, once for each term that began before it.
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "support/monitor/test_cluster.h"
 
 namespace kaskade {
@@ -49,6 +51,28 @@ TEST_F(LargeClusterTest, FailoverIsNotRelayed) {
   cluster_.RunFor(1s);
   ASSERT_FALSE(cluster_.map.nodes[0].up);
   for (const ScriptedNode& node : cluster_.nodes) EXPECT_TRUE(!node.is_running || node.map_epoch == cluster_.map.epoch);
+  EXPECT_TRUE(cluster_.relays.empty());
+}
+
+TEST_F(LargeClusterTest, UpdateAcrossAnOverrideIsNotRelayed) {
+  const Epoch previous_epoch = cluster_.map.epoch;
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    if (node % kRackCount >= 2) cluster_.KillNode(node);
+  }
+  cluster_.RunFor(5s);
+  ASSERT_EQ(cluster_.OverrideQuorum(), StatusCode::kOk);
+  cluster_.RunFor(1s);
+  // Only an update of all rows is relayed.
+  const nlohmann::json split = {{"command", "split"}, {"group_ids", cluster_.map.groups.GetIds()}, {"force", true}};
+  ASSERT_EQ(cluster_.CallMonitor(split).code, StatusCode::kOk);
+  cluster_.RunFor(1s);
+  cluster_.relays.clear();
+  for (const NodeId node : {0, int{kRackCount}}) {
+    cluster_.nodes[node].map_epoch = previous_epoch;
+    cluster_.SendToMonitor(MakeNodePeer(node), 0, MapSubscription{previous_epoch});
+  }
+  cluster_.RunFor(100ms);
+  EXPECT_EQ(cluster_.nodes[0].map_epoch, cluster_.map.epoch);
   EXPECT_TRUE(cluster_.relays.empty());
 }
 

@@ -206,6 +206,8 @@ void MapPublisher::IndexRacks() {
 }
 
 bool MapPublisher::UsesRelays(Epoch known_epoch) const {
+  // Rule Q: only a node's own connection orders the map after the notice of an override.
+  if (known_epoch != 0 && known_epoch < state_.override_epoch && !KASKADE_PLANTED_BUG("relay_override")) return false;
   return map_.nodes.size() > options_.max_direct_update_count && map_.HasVersion(ClusterVersion::kUpgradedServers) &&
          CountUpdateRows(known_epoch) >= map_.groups.GetCount();
 }
