@@ -75,6 +75,7 @@ constexpr Routes GetRoutes() {
   }
   if (kIsOneOf<T, PayloadFloorNotice, VerificationRequest, VerificationReply>) return kNodeToNode;
   if (kIsOneOf<T, Offer, EpochRequest, EpochReply, HandoverRequest, CreditNotice>) return kNodeToNode;
+  if (kIsOneOf<T, EvictionRequest, EvictionReply>) return kNodeToNode;
   if (kIsOneOf<T, TermRequestBatch>) return kNodeToMonitor;
   if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes, WaitReport, CopyLagReport>)
     return kNodeToMonitor;
@@ -109,7 +110,7 @@ constexpr MessageRule MakeRule() {
   constexpr bool kIsBulk =
       kIsOneOf<T, StageRequest, ForwardedStageRequest, PayloadRequest, PayloadReply, CatchUpRequest, CatchUpReply,
                RecoveryRequest, RecoveryReply, RefillRequest, RefillReply, CatchUpSeriesRequest, TimeFloorNotice,
-               QuarantineRequest, QuarantineReply>;
+               QuarantineRequest, QuarantineReply, EvictionRequest>;
   return {GetRoutes<T>(), kIsBulk ? Channel::kBulk : Channel::kControl};
 }
 

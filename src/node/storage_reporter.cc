@@ -58,6 +58,10 @@ void StorageReporter::SendReport(const std::vector<PeerId>& monitors) const {
   for (const auto& [group, count] : counts_) {
     if (data_service_.FindAppliedIndex(group)) report.groups.push_back(count.usage);
   }
+  if (map_.HasVersion(ClusterVersion::kServersAfter030)) {
+    for (GroupUsage& usage : report.groups) usage.result_count = uint64_t{data_service_.CountResults(usage.group)};
+    report.garbage_bytes = store_.GetStatistics().garbage_bytes;
+  }
   for (const PeerId monitor : monitors) {
     if (network_.IsConnected(monitor)) network_.Send(monitor, report);
   }

@@ -39,6 +39,8 @@ struct GroupOptions {
   LogIndex tombstone_retention = 65536;
   // A member that cannot catch up for lack of space tries again after this time. A learner then delays no purge.
   Duration full_voter_timeout = 30s;
+  // A full store evicts only payloads of over this many times their record's size, since the index repeats the record.
+  size_t min_eviction_ratio = 3;
   Duration blob_expiry = 300s;  // After this time a complete blob that no write used is released.
   // An incomplete blob is deleted this long after its client has closed a connection, unless that client sends again.
   Duration abandoned_blob_timeout = 5s;

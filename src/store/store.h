@@ -74,6 +74,8 @@ struct StoreStatistics {
   uint64_t unwritten_bytes = 0;  // Of mutations that wait in memory for the disk.
   Duration pending_read_time{};  // How long the oldest read of a record or a small payload has been running.
   uint64_t capacity_bytes = 0;   // The size of the file system, or a lower limit of the store.
+  uint64_t reserve_bytes = 0;    // The level of the credit for new payloads.
+  uint64_t garbage_bytes = 0;    // The part of `used_bytes` that background work can free.
 };
 
 // A node's durable state: for each group a log tail, the newest record of each key, payloads and request results.
@@ -158,6 +160,10 @@ class Store {
   // Clears the missing flag of `key` if its record is at `position`. `payload` is the verified inline payload; for a
   // blob it is empty, and the call does nothing unless the blob is complete.
   virtual void RepairPayload(GroupId group, std::string_view key, LogPosition position, const Bytes& payload) = 0;
+
+  // Rule K: makes the key's put missing, and frees its payload. Does nothing if another record uses its blob too.
+  // Requires: that put has a payload here.
+  virtual void EvictPayload(GroupId group, std::string_view key) = 0;
 
   // Gives the tail's entry at `entry.index()` the verified payload of `entry`. Requires: it is that entry, and lacks
   // it.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "base/records.h"
 #include "base/space_use.h"
@@ -12,6 +13,20 @@ struct CreditNotice {
   Incarnation incarnation = 0;  // Of the sender.
   SpaceState space = SpaceState::kNormal;
   std::array<uint64_t, kSpaceUseCount> bytes{};  // By SpaceUse.
+};
+
+// Rule K, from cluster version 4. A target without space for records asks another whether it holds these payloads.
+struct EvictionRequest {
+  uint64_t tag = 0;
+  GroupId group = 0;
+  RowVersion row_version = 0;  // Without its ballot.
+  std::vector<ObjectReference> objects;
+};
+
+struct EvictionReply {
+  uint64_t tag = 0;
+  bool is_refused = false;
+  std::vector<uint32_t> held_indexes;  // Into `objects`: the payloads that it has read, and holds durably.
 };
 
 }  // namespace kaskade

@@ -95,7 +95,9 @@ using MessageVariant = std::variant<
     // map_update.h
     RelayedMapUpdate,
     // client_messages.h
-    EpochDenial>;
+    EpochDenial,
+    // credit_messages.h
+    EvictionRequest, EvictionReply>;
 
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.

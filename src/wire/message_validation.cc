@@ -246,6 +246,14 @@ class Validator {
     Require(request.objects.size() <= kMaxRecoveryObjectCount, "a recovery request exceeds 256 objects");
   }
 
+  void CheckRules(const EvictionRequest& request) {
+    Require(request.objects.size() <= kMaxRecoveryObjectCount, "an eviction request exceeds 256 objects");
+  }
+
+  void CheckRules(const EvictionReply& reply) {
+    Require(reply.held_indexes.size() <= kMaxRecoveryObjectCount, "an eviction reply exceeds 256 objects");
+  }
+
   // Messages to and from monitors. IsValidDelta covers MapUpdate, whose deltas are decoded later.
 
   void CheckRules(const StoredLog& log) { RequireCounters(log.last.term, log.last.index); }

@@ -69,6 +69,7 @@ struct GroupUsage {
   uint64_t bytes = 0;  // Of payloads and records, without garbage.
   uint64_t object_count = 0;
   uint64_t largest_hash_object_count = 0;  // The most objects with one key hash, which no split separates.
+  Extension<uint64_t> result_count;  // From cluster version 4: the request results that the group retains (rule D).
 
   bool operator==(const GroupUsage&) const = default;
 };
@@ -78,7 +79,8 @@ struct StorageReport {
   uint64_t boot_nonce = 0;  // As in the BootRequest.
   std::string host;
   uint64_t capacity_bytes = 0;
-  std::vector<GroupUsage> groups;  // Those that it leads and has counted, from cluster version 3.
+  std::vector<GroupUsage> groups;     // Those that it leads and has counted, from cluster version 3.
+  Extension<uint64_t> garbage_bytes;  // From cluster version 4: the part of the used bytes that it can free by itself.
 };
 
 // The gauge of an InspectReply that counts the requested groups that wait for a sync.

@@ -4,13 +4,12 @@ import os
 import time
 
 from cluster.bulk_client import count_codes, make_keys, run_requests
-from cluster.harness import TIMEOUT_S, wait_until
+from cluster.harness import TIMEOUT_S
 from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory
 from cluster.status_codes import NO_SPACE, OK
 
 PAYLOAD = os.urandom(4096)
-MISSED_PUT_COUNT = 1000
 ROUND_PUT_COUNT = 16
 
 
@@ -33,26 +32,17 @@ def are_logs_equal(cluster):
     return len({member.get("last_index") for member in cluster.run_json("explain", 0)["members"]}) == 1
 
 
-def put_until_voter_refuses(cluster, keys, put_object):
-    """Puts `keys` until the record credit of a voter of group 0 stops them, and leaves that voter with every record.
-
-    Rule K exempts a voter that is behind or waits for its checkpoint, so unpaced puts can overrun a small disk.
-    """
+def put_with_every_record(cluster, keys, put_object):
+    """Stores all `keys`, and leaves each member of group 0 with every record. No put waits for a full voter."""
     for start in range(0, len(keys), ROUND_PUT_COUNT):
-        refused_keys = put_until_refused(keys[start:start + ROUND_PUT_COUNT], put_object)
-        wait_until(lambda: are_logs_equal(cluster), "every member has the last entry")
-        if refused_keys:
-            return
-    raise AssertionError(f"none of {len(keys)} puts was refused")
+        put_past_full_voter(keys[start:start + ROUND_PUT_COUNT], put_object)
+        wait_for_promise(lambda: are_logs_equal(cluster), f"a member lacks a record after {start} puts")
 
 
-def put_past_full_voter(cluster, node, keys, put_object):
-    """Stores all `keys`. The voter `node` grants no credit for them, so it is down for some, and then lacks records."""
-    while keys := put_until_refused(keys, put_object):
-        cluster.apply_fault("stop", f"node:{node}")
-        assert not put_until_refused(keys[:MISSED_PUT_COUNT], put_object)
-        cluster.apply_fault("restart", f"node:{node}")
-        keys = keys[MISSED_PUT_COUNT:]
+def put_past_full_voter(keys, put_object):
+    """Stores all `keys`, whether or not the third voter has space for their records."""
+    results = run_requests(put_object, keys)
+    assert_promise(set(results) == {OK}, count_codes(results))
 
 
 def delete_objects(client, keys):

@@ -87,7 +87,7 @@ def test_replica_that_fills_first_serves_again_after_deletes():
         cluster.start(nodes=3, groups=4)
         with BulkClient(cluster) as client:
             keys = make_keys(12_000, 200)
-            put_past_full_voter(cluster, 2, keys, lambda key: client.put_object(key, PAYLOAD))
+            put_past_full_voter(keys, lambda key: client.put_object(key, PAYLOAD))
             delete_objects(client, keys)
             result = cluster.run("wait-clean", "--timeout-s", TIMEOUT_S - 10, check=False)
             assert_promise(result.returncode == 0, result.stderr)
@@ -102,7 +102,7 @@ def test_replica_stays_within_its_capacity(start_cluster):
     cluster.start(capacity_bytes=capacity_bytes)
     with BulkClient(cluster) as client:
         keys = make_keys(8000, 200)
-        put_past_full_voter(cluster, 2, keys, lambda key: client.put_object(key, PAYLOAD, os.urandom(1024)))
+        put_past_full_voter(keys, lambda key: client.put_object(key, PAYLOAD, os.urandom(1024)))
     cluster.apply_fault("kill", "node:2")
     stored_bytes = count_stored_bytes(cluster, 2)
     assert_promise(stored_bytes < capacity_bytes * 1.25, stored_bytes)

@@ -127,6 +127,7 @@ bool MemoryStore::CorruptPayload(GroupId group, std::string_view key) {
 StoreStatistics MemoryStore::GetStatistics() const {
   StoreStatistics statistics = statistics_;
   statistics.available_bytes = space_state_ == SpaceState::kNormal ? available_bytes_ : 0;
+  statistics.reserve_bytes = reserve_bytes_;
   return statistics;
 }
 

@@ -124,6 +124,21 @@ void MemoryStore::RepairPayload(GroupId group, std::string_view key, LogPosition
   Mutate(group, [object](MemoryGroup& state) { state.SetObject(object); });
 }
 
+void MemoryStore::EvictPayload(GroupId group, std::string_view key) {
+  const MemoryObject* current = GetGroup(group).FindObject(key);
+  KASKADE_CHECK(current != nullptr && !current->stored.missing && current->stored.record.size != 0);
+  const ObjectRecord record = current->stored.record;
+  const auto shares_blob = [&](const auto& item) {
+    return record.blob && item.first != record.key && item.second.stored.record.blob == record.blob;
+  };
+  if (std::ranges::any_of(GetGroup(group).objects, shares_blob)) return;
+  RetainPayload(group, key);
+  Mutate(group, [object = MemoryObject{{record, true, image_.sequence + 1}}](MemoryGroup& state) {
+    state.SetObject(object);
+    if (object.stored.record.blob) state.blobs.erase(*object.stored.record.blob);
+  });
+}
+
 void MemoryStore::RepairTailEntry(GroupId group, const LogEntry& entry) {
   KASKADE_CHECK(entry.payload && ComputeCrc32c(entry.payload->view()) == entry.record.crc32c);
   Mutate(group, [entry](MemoryGroup& state) {

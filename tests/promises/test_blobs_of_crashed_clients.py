@@ -36,7 +36,7 @@ def test_group_outlives_a_failure_after_crashes_of_clients(start_cluster, tmp_pa
     (tmp_path / "blob").write_bytes(bytes(BLOB_BYTES))
     for _ in range(batch_count):
         crash_clients_during_puts(cluster, tmp_path / "blob")
-    apply_faults(cluster, "stop", holder)  # Its record credit would otherwise stop the puts.
+    apply_faults(cluster, "stop", holder)
     apply_faults(cluster, "restart", *others)
     with BulkClient(cluster) as client:
         assert set(run_requests(lambda key: client.put_object(key, b"value"), make_keys(4000, 1000))) == {OK}

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.full_stores import put_past_full_voter, put_until_refused, put_until_voter_refuses
+from cluster.full_stores import put_past_full_voter, put_until_refused, put_with_every_record
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory
@@ -17,6 +17,7 @@ from promises.faults import apply_faults
 PAYLOAD = os.urandom(4096)
 FULL_NODE = 2
 FITTING_PUT_COUNT = 900  # The smaller disk holds about 1,000 with their payloads.
+FITTING_RECORD_COUNT = 1600  # About 1,250 unless it evicts payloads.
 REASON = "a voter that has no space for the records that it has missed cannot form a pair"
 
 
@@ -73,9 +74,9 @@ def test_one_failure_beside_a_smaller_disk(start_cluster, role, misses_puts):
     with BulkClient(cluster) as client:
         put = functools.partial(client.put_object, data=PAYLOAD)
         if misses_puts:
-            put_past_full_voter(cluster, FULL_NODE, keys, put)
+            put_past_full_voter(keys, put)
         else:
             assert not put_until_refused(keys[:FITTING_PUT_COUNT], put)
-            put_until_voter_refuses(cluster, keys[FITTING_PUT_COUNT:], put)
+            put_with_every_record(cluster, keys[FITTING_PUT_COUNT:FITTING_RECORD_COUNT], put)
     kill_voter(cluster, role)
     assert_group_serves(cluster, keys[0].decode())

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster.bulk_client import BulkClient, make_keys
-from cluster.full_stores import are_logs_equal, put_past_full_voter, put_until_voter_refuses
+from cluster.full_stores import are_logs_equal, put_past_full_voter, put_with_every_record
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from promises.clients import NativeClient
@@ -28,7 +28,7 @@ def test_primary_pauses_beside_a_full_successor_without_monitors(start_cluster):
     with contextlib.closing(NativeClient(cluster.config_path, 15_000)) as client:
         with BulkClient(cluster) as bulk_client:
             keys = make_keys(6000, 1000)
-            put_past_full_voter(cluster, full_node, keys, lambda key: bulk_client.put_object(key, bytes(4096)))
+            put_past_full_voter(keys, lambda key: bulk_client.put_object(key, bytes(4096)))
         primary = cluster.run_json("locate", "key")["primary"]
         assert primary != full_node
         apply_monitor_faults(cluster, "kill")
@@ -73,11 +73,11 @@ def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary, m
             assert client.put("deleted", "first:100", None).outcome is Outcome.OK
             put = functools.partial(bulk_client.put_object, data=bytes(4096))
             if misses_puts:
-                put_past_full_voter(cluster, third_voter, make_keys(6000, 1000), put)
+                put_past_full_voter(make_keys(6000, 1000), put)
                 time.sleep(2)  # A catch-up that fits ends in this time.
                 assert not are_logs_equal(cluster)
             else:
-                put_until_voter_refuses(cluster, make_keys(600, 1000), put)
+                put_with_every_record(cluster, make_keys(112, 1000), put)  # They leave a quarter of its reserve.
         primary = wait_for_serving_primary(cluster)
         assert primary != third_voter
         apply_monitor_faults(cluster, "kill")

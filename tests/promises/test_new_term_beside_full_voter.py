@@ -7,25 +7,22 @@ import pytest
 from cluster.bulk_client import BulkClient, make_keys
 from cluster.full_stores import PAYLOAD, put_past_full_voter
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.faults import apply_faults
 
 FULL_NODE = 2
-REASON = "a new primary waits 3 s for a full voter, since it cannot tell whether the missing entries fit"
 
 
 @pytest.mark.long
-@mark_known_issue(REASON, is_certain=False)
 def test_put_is_not_delayed_in_a_new_term(start_cluster):
-    """It can pass on a busy machine, where the put may start over 2 s after the term."""
     keys = make_keys(8000, 1000)
     cluster = start_cluster(nodes=3, groups=1)
     apply_faults(cluster, "stop", FULL_NODE)
     cluster.start(capacity_bytes=10_000_000)  # Applies only to the stopped node.
     cluster.wait_until_clean()
     with BulkClient(cluster) as client:
-        put_past_full_voter(cluster, FULL_NODE, keys, functools.partial(client.put_object, data=PAYLOAD))
+        put_past_full_voter(keys, functools.partial(client.put_object, data=PAYLOAD))
     cluster.wait_for_node(FULL_NODE, up=True, full=True)
     cluster.put_object("old-term", PAYLOAD)
     primary = cluster.run_json("locate", "key")["primary"]

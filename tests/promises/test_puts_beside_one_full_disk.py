@@ -4,13 +4,13 @@ import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
 from cluster.deployment import Deployment
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.restores import start_three_nodes
 from cluster.status_codes import NO_SPACE, OK
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("a put needs a credit for its record from each voter that is up and current"))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_two_nearly_empty_voters_take_puts(has_trigger):
     with Deployment() as deployment:
         start_three_nodes(deployment)
@@ -20,7 +20,7 @@ def test_two_nearly_empty_voters_take_puts(has_trigger):
         deployment.wait_until_clean()
         with BulkClient(deployment) as client:
             keys = make_keys(20_000, 1000)
-            # A burst would leave node 2 behind, which exempts it.
+            # A burst would leave node 2 behind before it is full.
             for start in range(0, len(keys), 16):
                 results = run_requests(lambda key: client.put_object(key, bytes(4096)), keys[start:start + 16])
                 assert set(results) <= {OK, NO_SPACE}, count_codes(results)

@@ -27,7 +27,7 @@ def test_declare_lost_keeps_the_puts_that_a_full_voter_skipped(start_cluster, de
     keys = make_keys(8000, 200)
     with BulkClient(cluster) as client:
         assert client.put_object(b"deleted", b"value") == OK
-        put_past_full_voter(cluster, FULL_NODE, keys, lambda key: client.put_object(key, PAYLOAD))
+        put_past_full_voter(keys, lambda key: client.put_object(key, PAYLOAD))
         time.sleep(1)  # The survivor then has every put.
         apply_faults(cluster, "stop", survivor)
         wait_until(lambda: stand_in in cluster.run_json("locate", "key")["voters"], "the stand-in votes")

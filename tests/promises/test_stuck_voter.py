@@ -28,7 +28,7 @@ def test_stuck_voter_causes_few_epochs():
         directory = get_data_directory(cluster, FULL_NODE)
         wait_until(lambda: fill_file_system(directory) and cluster.get_node_status(FULL_NODE)["full"], "a full disk")
         with BulkClient(cluster) as client:
-            put_past_full_voter(cluster, FULL_NODE, keys[3000:], lambda key: client.put_object(key, PAYLOAD))
+            put_past_full_voter(keys[3000:], lambda key: client.put_object(key, PAYLOAD))
             assert set(run_requests(client.delete_object, keys[::3])) == {OK}
         first_count = cluster.read_log("monitor-0").count(" by monitor ")
         for _ in range(OBSERVATION_S):

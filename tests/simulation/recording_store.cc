@@ -68,6 +68,13 @@ void RecordingStore::RepairPayload(GroupId group, std::string_view key, LogPosit
   RecordCall(&Store::RepairPayload, group, owned_key, position, payload);
 }
 
+void RecordingStore::EvictPayload(GroupId group, std::string_view key) {
+  const std::string owned_key(key);
+  const Sequence sequence = GetImage().sequence;
+  MemoryStore::EvictPayload(group, owned_key);
+  if (GetImage().sequence != sequence) RecordCall(&Store::EvictPayload, group, owned_key);
+}
+
 void RecordingStore::RepairTailEntry(GroupId group, const LogEntry& entry) {
   MemoryStore::RepairTailEntry(group, entry);
   RecordCall(&Store::RepairTailEntry, group, entry);

@@ -38,6 +38,7 @@ class RecordingStore : public MemoryStore {
   void TrimResults(GroupId group, LogIndex through_index, uint64_t result_horizon_unix_us) override;
   void PurgeTombstones(GroupId group, LogIndex purge_horizon) override;
   void RepairPayload(GroupId group, std::string_view key, LogPosition position, const Bytes& payload) override;
+  void EvictPayload(GroupId group, std::string_view key) override;
   void RepairTailEntry(GroupId group, const LogEntry& entry) override;
   void DeleteGroup(GroupId group) override;
   void ForkGroup(GroupId parent, GroupTree tree) override;

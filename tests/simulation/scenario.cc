@@ -34,6 +34,7 @@ void DrawGroupOptions(KeyedRandom& random, GroupOptions& group) {
   }
   if (random.DrawFlag(0.3)) group.result_retention = random.DrawDuration(100ms, 5s);
   group.full_voter_timeout = random.Fork("full voter").DrawDuration(1ms, 300ms);
+  group.min_eviction_ratio = 0;  // Its payloads are small.
   group.blob_expiry = random.DrawDuration(200ms, 2s);
   group.abandoned_blob_timeout = random.Fork("abandoned blobs").DrawDuration(10ms, 1s);
   group.sweep_interval = random.DrawDuration(20ms, 500ms);
@@ -208,6 +209,16 @@ void FocusOnBlobHolders(KeyedRandom& random, Scenario& scenario) {
   scenario.node.group.suspicion_delay = 40ms;
   scenario.loss_probabilities[Message(BlobReply()).index()] = random.DrawScale(0.6, 0.95);
   GetWeight(scenario, FaultKind::kRetarget) = 40;
+}
+
+// Full targets evict payloads on late confirmations, while the targets change.
+void FocusOnEvictions(KeyedRandom& random, Scenario& scenario) {
+  scenario.fault_time = 4s;
+  scenario.max_fault_duration = random.DrawDuration(200ms, 2s);
+  scenario.node.group.sweep_interval = random.DrawDuration(5ms, 30ms);
+  scenario.delay_probabilities[Message(EvictionReply()).index()] = random.DrawScale(0.05, 0.8);
+  GetWeight(scenario, FaultKind::kFullDisk) = 60;
+  GetWeight(scenario, FaultKind::kRetarget) = random.DrawOneOf({0, 15});
 }
 
 // Members return behind the purge horizon, with a tail that was committed without their knowledge.
@@ -433,6 +444,7 @@ Scenario DrawScenario(uint32_t seed) {
   }
   if (KeyedRandom fork = random.Fork("throttled recovery"); fork.DrawFlag(0.03))
     FocusOnThrottledRecovery(fork, scenario);
+  if (KeyedRandom fork = random.Fork("payload evictions"); fork.DrawFlag(0.03)) FocusOnEvictions(fork, scenario);
   if (KeyedRandom fork = random.Fork("takeovers"); fork.DrawFlag(0.25)) FocusOnTakeovers(fork, scenario);
   if (KeyedRandom fork = random.Fork("takeovers before rule X"); fork.DrawFlag(0.02)) {
     FocusOnTakeovers(fork, scenario);

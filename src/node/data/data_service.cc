@@ -19,6 +19,7 @@
 #include "objects/uploads/stage_server.h"
 #include "replication/catch_up/blob_fetcher.h"
 #include "replication/catch_up/page_server.h"
+#include "replication/catch_up/payload_evictor.h"
 #include "replication/catch_up/payload_recovery.h"
 #include "replication/catch_up/payload_server.h"
 #include "replication/catch_up/payload_verifier.h"
@@ -149,6 +150,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
               CreditNotice& known = context_.peer_credits[static_cast<NodeId>(sender.id)].notice;
               if (notice.incarnation >= known.incarnation) known = notice;
             },
+            [&](EvictionRequest& request) {
+              eviction_server_.HandleRequest(static_cast<NodeId>(sender.id), std::move(request));
+            },
+            [&](EvictionReply& reply) { evictor_.HandleReply(static_cast<NodeId>(sender.id), reply); },
             [&](PayloadReply& reply) {
               if (!payload_server_.HandleRelayedReply(reply)) blob_fetcher_.HandleReply(std::move(reply));
             },
@@ -196,6 +201,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
       deadline = std::min({groups_.Poll(), recovery_.Poll(), blob_fetcher_.Poll(), payload_server_.Poll(),
                            verifier_.Poll(), next_sweep_time_});
     } while (!loopback_.empty() || groups_.HasWokenGroups());
+    eviction_server_.Poll();
+    deadline = std::min(deadline, evictor_.Poll());
     context_.disk_trust.SaveChanges();
     deadline = std::min(deadline, feed_poll_server_.Poll());
     deadline = std::min(deadline, context_.quarantine.Poll());
@@ -229,6 +236,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
   std::optional<LogIndex> FindAppliedIndex(GroupId id) const override {
     const Group* group = groups_.Find(id);
     return group != nullptr && group->IsPrimary() ? std::optional(group->replica().log.commit_index()) : std::nullopt;
+  }
+
+  size_t CountResults(GroupId group) const override {
+    return groups_.Find(group)->replica().log.results().results().size();
   }
 
   uint64_t GetQuarantinedCount() const override { return context_.quarantine.GetReportedCount(); }
@@ -529,6 +540,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     stage_server_.Sweep();
     feed_poll_server_.Sweep();
     groups_.StartSweep();
+    evictor_.Sweep();
     // The handlers refuse or drop them.
     for (ReceivedMessage& early : early_messages_.TakeExpired()) {
       if (!context_.map.groups.Contains(*FindAddressedGroup(early.message))) RunHandler(early.sender, early.message);
@@ -659,6 +671,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
   PayloadRecovery recovery_{context_, groups_, blob_fetcher_, recovery_pacer_};
   PayloadVerifier verifier_{context_, groups_, recovery_pacer_};
   PayloadServer payload_server_{context_, groups_, recovery_pacer_};
+  PayloadEvictor evictor_{context_, groups_};
+  EvictionServer eviction_server_{context_, groups_, evictor_};
   QuarantineServer quarantine_server_{context_, groups_};
   CreditGrantor credit_grantor_{context_.store, context_.network, context_.incarnation};
   std::vector<StoredGroup> unmapped_groups_;

@@ -32,8 +32,7 @@ ReplyCode CreditAccount::CheckCredit(SpaceUse use, SpaceCost cost) {
   // has garbage, it may use what its groups as a follower leave.
   const bool has_garbage = replica_.context.store.GetSpaceState() == SpaceState::kNormal;
   const SpaceUse own_use = use != SpaceUse::kNewPayload ? use : has_garbage ? SpaceUse::kRecord : SpaceUse::kPayload;
-  Answer answer = std::max(CheckOwnStore(own_use), CheckPair(use, cost));
-  if (use == SpaceUse::kNewPayload || use == SpaceUse::kNewRecord) answer = std::max(answer, CheckRecordHolders(cost));
+  const Answer answer = std::max(CheckOwnStore(own_use), CheckPair(use, cost));
   if (answer == Answer::kGranted) return ReplyCode::kOk;
   KASKADE_COVER("credit account: refuse a write");
   return answer == Answer::kDenied ? ReplyCode::kNoSpace : ReplyCode::kOverloaded;
@@ -58,25 +57,18 @@ void CreditAccount::UpdateDebts() {
       return true;
     }
     if (voter->durable_index < debt.mark_index) return false;
-    const bool was_charged = !IsOverdue(debt) || voter->durable_index >= last_index;
     debt.peer->debt -= std::exchange(debt.marked, std::exchange(debt.unmarked, {}));
     if (voter->durable_index >= last_index) debt.peer->debt -= std::exchange(debt.marked, {});
     debt.mark_index = last_index;
     debt.mark_time = replica_.now();
-    debt.has_reached_mark = was_charged;
-    debt.is_mark_inherited = false;
     return false;
   });
   for (const Progress& voter : replicator_.members()) {
     if (!replicator_.IsLiveVoter(voter) || FindDebt(voter.member) != nullptr) continue;
     const auto peer = peers.find(voter.member.node);
     if (peer == peers.end() || peer->second.notice.incarnation < voter.incarnation) continue;
-    debts_.push_back({.member = voter.member,
-                      .peer = &peer->second,
-                      .mark_index = last_index,
-                      .mark_time = replica_.now(),
-                      .has_reached_mark = voter.durable_index >= last_index,
-                      .is_mark_inherited = last_index <= replicator_.first_index()});
+    debts_.push_back(
+        {.member = voter.member, .peer = &peer->second, .mark_index = last_index, .mark_time = replica_.now()});
   }
 }
 
@@ -122,23 +114,6 @@ CreditAccount::Answer CreditAccount::CheckPair(SpaceUse use, SpaceCost cost) con
     best = std::min(best, answer);
   }
   return second_best.value_or(Answer::kLater);
-}
-
-// A voter that is being replaced, already lacks records or only waits for garbage collection must not stop any put.
-CreditAccount::Answer CreditAccount::CheckRecordHolders(SpaceCost cost) const {
-  Answer answer = Answer::kGranted;
-  if (KASKADE_PLANTED_BUG("ignore_record_credit")) return answer;
-  for (const Debt& debt : debts_) {
-    if (IsOverdue(debt) || !Contains(replica_.row().targets, debt.member.node)) continue;
-    if (debt.peer->notice.space == SpaceState::kNormal) continue;
-    // At the start of a term it may lack only the entries that were in flight, so puts wait until it is overdue.
-    const Answer worst = debt.has_reached_mark    ? Answer::kDenied
-                         : debt.is_mark_inherited ? Answer::kLater
-                                                  : Answer::kGranted;
-    const Answer voter_answer = CheckVoter(*replicator_.FindProgress(debt.member), SpaceUse::kNewRecord, cost);
-    answer = std::max(answer, std::min(worst, voter_answer));
-  }
-  return answer;
 }
 
 }  // namespace kaskade

@@ -36,8 +36,6 @@ class CreditAccount {
     SpaceCost unmarked;
     LogIndex mark_index = 0;
     TimePoint mark_time;
-    bool has_reached_mark = false;   // At least once, so it lacks no entry that was not charged.
-    bool is_mark_inherited = false;  // `mark_index` precedes every write of this term.
   };
 
   const Debt* FindDebt(Member member) const;
@@ -46,8 +44,6 @@ class CreditAccount {
   Answer CheckVoter(const Progress& voter, SpaceUse use, SpaceCost cost) const;
   // Returns the answer of the two voters that have the most space.
   Answer CheckPair(SpaceUse use, SpaceCost cost) const;
-  // Returns the worst answer of the voters that must take a new record to remain replicas.
-  Answer CheckRecordHolders(SpaceCost cost) const;
 
   Replica& replica_;
   const Replicator& replicator_;

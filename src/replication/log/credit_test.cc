@@ -81,28 +81,22 @@ TEST_F(CreditTest, NewPrimaryHasCreditWithoutAskingForIt) {
   EXPECT_GT(cluster_.GetStore(2).CountFreeBytes(), kReserveBytes / 2);
 }
 
-TEST_F(CreditTest, SmallVoterKeepsEveryRecordAndSoRemainsAReplica) {
+TEST_F(CreditTest, VoterWithoutSpaceForRecordsStopsNoPutAndCatchesUpLater) {
   LimitFreeBytes({2}, kReserveBytes);
-  const int count = PutUntilRefused(500);
-  EXPECT_GT(count, 10);
-  EXPECT_EQ(Put("refused"), ReplyCode::kNoSpace);
-  EXPECT_EQ(cluster_.GetStore(2).ScanByKey(0, "k", "", 1000).size(), count);
-  cluster_.Crash(1);
-  cluster_.RunFor(1s);
-  EXPECT_EQ(Delete("old"), ReplyCode::kOk);
+  EXPECT_EQ(PutUntilRefused(500), 500);
+  EXPECT_GT(cluster_.GetStore(2).CountFreeBytes(), 0);
+  LimitFreeBytes({2}, 100 * kReserveBytes);
+  EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
 }
 
-TEST_F(CreditTest, NewPrimaryWaitsForTheFirstReplyOfASmallVoter) {
-  LimitFreeBytes({2}, kReserveBytes);
-  ASSERT_GT(PutUntilRefused(500), 10);
+TEST_F(CreditTest, NewPrimaryDoesNotWaitForTheFirstReplyOfASmallVoter) {
+  LimitFreeBytes({2}, kReserveBytes / 4);
   cluster_.SetFilter([](NodeId sender, NodeId, const Message& message) {
     return sender == 2 && std::holds_alternative<AppendReply>(message);
   });
   cluster_.Appoint(1);
   cluster_.RunFor(100ms);
-  EXPECT_EQ(Put("delayed", 1), ReplyCode::kOverloaded);
-  cluster_.RunFor(3s);
-  EXPECT_EQ(Put("overdue", 1), ReplyCode::kOk);
+  EXPECT_EQ(Put("new", 1), ReplyCode::kOk);
 }
 
 TEST_F(CreditTest, SmallVoterThatIsBeingReplacedStopsNoPut) {

@@ -268,6 +268,13 @@ class JournaledStore final : public DiskStore {
     Commit({.kind = OperationKind::kSetRecord, .group = group, .data = record.encoded}, payload);
   }
 
+  void EvictPayload(GroupId group, std::string_view key) override {
+    RequireCommitProofs();
+    context_.RequireOk(context_.identity->RaiseFormatVersion(kEvictionFormatVersion));
+    flush_.has_new_calls = true;
+    state_.EvictPayload(group, key);
+  }
+
   void RepairTailEntry(GroupId group, const LogEntry& entry) override {
     KASKADE_CHECK(entry.payload && entry.payload->size() == entry.record.size);
     Commit({.kind = OperationKind::kSetTailRecord, .group = group, .data = EncodeRecord(entry.record)}, *entry.payload);
@@ -321,7 +328,9 @@ class JournaledStore final : public DiskStore {
             state_.journal->last_sync_time(),
             state_.journal->unwritten_bytes(),
             context_.readers.GetLongestTaskTime(),
-            space_.capacity_bytes()};
+            space_.capacity_bytes(),
+            space_.reserve_bytes(),
+            space_.GetGarbageBytes()};
   }
 
   bool IsCached(GroupId group_id, std::string_view key) const override {

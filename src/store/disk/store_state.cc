@@ -187,7 +187,7 @@ void StoreState::Execute(const JournalOperation& operation) {
     case OperationKind::kApplyAtPosition:
       return ApplyFirstEntry(group, operation);
     case OperationKind::kSetRecord:
-      return SetRecord(group, create_record());
+      return SetRecord(group, create_record(), operation.is_eviction.has_value());
     case OperationKind::kSetTailRecord: {
       RecordPointer record = create_record();
       const CachedRecord* previous = group.FindTailRecord(record->index);
@@ -294,7 +294,8 @@ RecordPointer StoreState::CreateRecord(GroupStorage& group, const JournalOperati
   } else if (operation.kind == OperationKind::kSetRecord && record.position.index <= group.records.counts().max_index) {
     previous = group.records.Find(record.key);
   }
-  if (previous == nullptr || previous->location == 0) return CachedRecord::Create(record, /*missing=*/true, 0);
+  if (previous == nullptr || previous->location == 0 || operation.is_eviction)
+    return CachedRecord::Create(record, /*missing=*/true, 0);
   if (previous->encoded() == record.encoded) return CachedRecord::Create(record, /*missing=*/true, previous->location);
   // The PayloadRestorer verifies a survivor that has no checksum of its own.
   const RecordView old = previous->Parse();
@@ -340,7 +341,7 @@ void StoreState::ApplyOrdinaryRecord(GroupStorage& group, TailEntry& entry, cons
   if (!MayMissingRecordUseBlob(group, record.key, *blob)) ReleaseBlob(group, *blob, std::nullopt);
 }
 
-void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
+void StoreState::SetRecord(GroupStorage& group, RecordPointer record, bool is_eviction) {
   const CachedRecord& current = *record;
   const RecordPointer previous = group.records.Set(std::move(record));
   has_unknown_predecessors |= current.predecessor == CachedRecord::Predecessor::kUnknown;
@@ -386,7 +387,7 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   const auto released = released_blobs.find({group.blob_instance, *old.blob});
   if (released == released_blobs.end()) return;
   released->second.key = old.key;
-  if (user != nullptr) has_kept_payloads = released->second.is_kept = true;
+  if (user != nullptr && !is_eviction) has_kept_payloads = released->second.is_kept = true;
 }
 
 const CachedRecord* StoreState::FindOtherBlobUser(GroupStorage& group, const RecordView& record) const {
@@ -537,6 +538,14 @@ void StoreState::MarkMissing(GroupId id, std::string_view key, LogPosition posit
       other != nullptr ? std::optional(other->Parse().ToRecord()) : std::nullopt;
   Commit({.kind = OperationKind::kSetRecord, .group = id, .data = record->encoded(), .missing = true});
   if (other_user) MarkMissing(id, other_user->key, other_user->position, location);
+}
+
+void StoreState::EvictPayload(GroupId id, std::string_view key) {
+  const CachedRecord* record = FindRecord(id, key);
+  KASKADE_CHECK(record != nullptr && !record->missing && record->Parse().size != 0);
+  const std::string encoded(record->encoded());
+  if (FindOtherBlobUser(*FindGroup(id), RecordView::ParseTrusted(encoded)) != nullptr) return;
+  Commit({.kind = OperationKind::kSetRecord, .group = id, .data = encoded, .missing = true, .is_eviction = true});
 }
 
 void StoreState::RelocatePayload(GroupStorage& group, std::string_view key, LogIndex log_index, Location from,

@@ -147,6 +147,8 @@ class StoreState {
   // Marks the key's payload as missing if its record is still at `position` and `location`. The record keeps its
   // location or its blob file, which may be the last copy. The group may have been forked since.
   void MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location);
+  // See Store::EvictPayload.
+  void EvictPayload(GroupId id, std::string_view key);
   // Points the key's record, or the tail entry or unclaimed payload at `index`, from the payload at `from` to its copy
   // at `to`.
   void RelocatePayload(GroupStorage& group, std::string_view key, LogIndex index, Location from, Location to);
@@ -235,7 +237,7 @@ class StoreState {
   static RecordPointer CreateRecord(GroupStorage& group, const JournalOperation& operation);
   void ApplyFirstEntry(GroupStorage& group, const JournalOperation& operation);
   void ApplyOrdinaryRecord(GroupStorage& group, TailEntry& entry, const JournalOperation& operation);
-  void SetRecord(GroupStorage& group, RecordPointer record);
+  void SetRecord(GroupStorage& group, RecordPointer record, bool is_eviction = false);
   // Returns the record of another key that names the blob of `record`, or null. May read the index.
   const CachedRecord* FindOtherBlobUser(GroupStorage& group, const RecordView& record) const;
   void TruncateTail(GroupStorage& group, LogIndex first_dropped_index);

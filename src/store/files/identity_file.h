@@ -19,6 +19,7 @@ inline constexpr uint32_t kSurvivorChecksumFormatVersion = 4;
 inline constexpr uint32_t kCommitProofFormatVersion = 5;
 inline constexpr uint32_t kLongSuffixFormatVersion = 6;
 inline constexpr uint32_t kMovedBlobFormatVersion = 6;
+inline constexpr uint32_t kEvictionFormatVersion = 6;
 inline constexpr uint32_t kStoreFormatVersion = kLongSuffixFormatVersion;  // The newest.
 
 struct IdentityRecord {

@@ -31,6 +31,7 @@ bool VisitStoredFields(JournalOperation& operation, const Visitor& visit) {
       return visit_all(operation.replaces, operation.missing, operation.term, operation.index,
                        operation.outdated_side_records);
     case OperationKind::kSetRecord:
+      return visit_all(operation.data, operation.missing, operation.payload_size, operation.is_eviction);
     case OperationKind::kSetTailRecord:
       return visit_all(operation.data, operation.missing, operation.payload_size);
     case OperationKind::kInstallSnapshot:

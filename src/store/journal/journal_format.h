@@ -61,6 +61,8 @@ struct JournalOperation {
   // applied entry that replaces no record.
   Extension<std::vector<std::string>> side_records;
   Extension<uint32_t> outdated_side_records;
+  // Rule K, from kEvictionFormatVersion: a missing record frees the bytes that the same version has had.
+  Extension<bool> is_eviction;
 
   // Whether `data` is an encoded record.
   bool HasRecord() const {

@@ -54,6 +54,8 @@ class SpaceMonitor {
   uint64_t available_bytes() const { return available_bytes_; }
   // The available bytes plus Usage::freeing_bytes, from one measurement. A removal does not change that sum.
   uint64_t GetRecoverableBytes() const { return available_bytes_ + usage_.freeing_bytes; }
+  // The part of `used_bytes` that background work can free.
+  uint64_t GetGarbageBytes() const { return state_.segments.GetGarbageBytes() + freeing_bytes_ + usage_.freeing_bytes; }
   // What the file system can still take from background work, the reserve file included and whatever the configured
   // capacity.
   uint64_t GetDiskAvailableBytes() const;
