@@ -125,6 +125,9 @@ std::string FormatGroups(const json& status, const ClusterHealth& health) {
   }
   if (const size_t count = status.value("full_group_count", size_t{0}); count > 0)
     text += fmt::format("\n  {} refuse puts for lack of space; delete objects or add nodes", count);
+  if (const size_t count = status.value("unplaced_group_count", size_t{0}); count > 0)
+    text += fmt::format(
+        "\n  {} cannot move a copy, since no node that may take it has the space; add nodes or delete objects", count);
   if (health.handoff_count > 0)
     text += fmt::format("\n  {} are not led by their preferred primary", health.handoff_count);
   return text;

@@ -61,7 +61,10 @@ PlacementStep RebalanceGroups(const std::vector<PlacementNode>& nodes, std::vect
   if (!balancer.HasBusyHost())
     BalancePrimaries(domains.GetShares(), groups, changed_groups,
                      std::min(limits.max_changes, limits.max_optional_changes));
-  return {{changed_groups.begin(), changed_groups.end()}, balancer.HasDeferredMove(), is_cut_short};
+  return {{changed_groups.begin(), changed_groups.end()},
+          balancer.HasDeferredMove(),
+          is_cut_short,
+          {balancer.GetGroupsWithoutSpace().begin(), balancer.GetGroupsWithoutSpace().end()}};
 }
 
 }  // namespace kaskade

@@ -19,6 +19,8 @@ struct PlacementNode {
   std::string host;          // Within `rack`. If it is empty, the node is a host of its own.
   bool is_failing = false;   // Replicas that must leave it do not wait for PlacementLimits::moves_per_host.
   double move_cost = 0;      // Summed over the running moves to or from it.
+  // What further replicas may take of its disk. A move away adds nothing, since the copy stays until that has ended.
+  double spare_bytes = std::numeric_limits<double>::infinity();
 };
 
 struct PlacementGroup {
@@ -29,6 +31,7 @@ struct PlacementGroup {
   double width = 1;             // Of its hash range, in any unit. Preferred primaries are balanced by it.
   double move_cost = 1;         // The part of PlacementLimits::moves_per_host that a move of one replica takes.
   double uncertainty = 0;       // By how much `size` may be off. It widens the tolerance of the group's nodes.
+  double bytes = 0;             // What a new copy takes of PlacementNode::spare_bytes.
 };
 
 struct PlacementLimits {
@@ -44,6 +47,8 @@ struct PlacementStep {
   std::vector<size_t> changed_groups;  // Indexes, in order.
   bool has_deferred_move = false;      // It waits for running moves, or for PlacementLimits::may_even_out.
   bool is_cut_short = false;           // A step with another seed may find an invalid target that this one has not.
+  // Indexes, in order. They keep an invalid target only because no node that may replace it has the space.
+  std::vector<size_t> groups_without_space;
 };
 
 // Returns the targets of `group_count` new groups: in distinct racks if there are at least 3, on distinct hosts if that
@@ -52,7 +57,8 @@ struct PlacementStep {
 std::vector<TargetSet> PlaceGroups(const std::vector<PlacementNode>& nodes, size_t group_count, uint64_t seed);
 
 // Changes the targets of some `groups`. It empties the nodes without weight, separates replicas that share a rack or a
-// host, and evens out sizes and preferred primaries with the fewest moves. Repeated calls converge.
+// host, and evens out sizes and preferred primaries with the fewest moves, as far as those fit the nodes' spare bytes.
+// Repeated calls converge.
 PlacementStep RebalanceGroups(const std::vector<PlacementNode>& nodes, std::vector<PlacementGroup>& groups,
                               const PlacementLimits& limits, uint64_t seed);
 

@@ -17,6 +17,10 @@ constexpr double kEpsilon = 1e-6;
 
 size_t FindSlot(const TargetSet& targets, NodeId node) { return std::ranges::find(targets, node) - targets.begin(); }
 
+double GetCopiedBytes(const PlacementGroup& group, NodeId destination) {
+  return Contains(group.holders, destination) ? 0 : group.bytes;
+}
+
 }  // namespace
 
 ReplicaBalancer::ReplicaBalancer(const std::vector<PlacementNode>& nodes, const DomainTree& domains,
@@ -32,6 +36,7 @@ ReplicaBalancer::ReplicaBalancer(const std::vector<PlacementNode>& nodes, const 
       tolerances_(nodes.size()),
       shares_(domains.GetShares()),
       host_move_costs_(domains.GetHostCount()),
+      received_bytes_(nodes.size()),
       ranks_(nodes.size()) {
   double total_size = 0;
   double total_uncertainty = 0;
@@ -74,6 +79,10 @@ bool ReplicaBalancer::IsBusy(NodeId node, double move_cost) const {
   return running_cost > 0 && running_cost + move_cost > limits_.moves_per_host + kEpsilon;
 }
 
+bool ReplicaBalancer::HasSpace(NodeId node, const PlacementGroup& group) const {
+  return received_bytes_[node] + GetCopiedBytes(group, node) <= nodes_[node].spare_bytes;
+}
+
 bool ReplicaBalancer::IsImprovement(NodeId source, NodeId destination, double size) const {
   const double half_size = size / 2 * (is_first_placement_ ? 1 + kEpsilon : kSizeMargin);
   return (GetExcess(source) - half_size) / shares_[source] >
@@ -89,13 +98,14 @@ bool ReplicaBalancer::ReplaceInvalidTargets() {
     for (size_t slot = kReplicaCount; slot-- > 0;) {
       const NodeId target = targets[slot];
       if (target != kNoNode && shares_[target] > 0 && domains_.Fits(targets, slot, target)) continue;
-      if (const NodeId node = FindEmptiestNode(groups_[index], slot); node != kNoNode) MoveReplica(index, slot, node);
+      if (const NodeId node = FindEmptiestNode(index, slot); node != kNoNode) MoveReplica(index, slot, node);
     }
   }
   return std::exchange(check_count_, 0) < limits_.max_checks;
 }
 
-NodeId ReplicaBalancer::FindEmptiestNode(const PlacementGroup& group, size_t slot) {
+NodeId ReplicaBalancer::FindEmptiestNode(size_t index, size_t slot) {
+  const PlacementGroup& group = groups_[index];
   const NodeId source = group.targets[slot];
   const bool may_wait = source != kNoNode && !nodes_[source].is_failing;
   if (may_wait && IsBusy(source, group.move_cost)) {
@@ -103,13 +113,19 @@ NodeId ReplicaBalancer::FindEmptiestNode(const PlacementGroup& group, size_t slo
     return kNoNode;
   }
   bool has_passed_node = false;
+  bool lacks_space = false;
   for (const Rank& rank : ranked_nodes_) {
     ++check_count_;
     if (has_passed_node && rank.fill > 1) break;
     if (!nodes_[rank.node].may_receive || !domains_.Fits(group.targets, slot, rank.node)) continue;
+    if (!HasSpace(rank.node, group)) {
+      lacks_space = true;
+      continue;
+    }
     if (!may_wait || !IsBusy(rank.node, group.move_cost)) return rank.node;
     has_passed_node = has_busy_host_ = true;
   }
+  if (lacks_space && !has_passed_node) groups_without_space_.insert(index);
   return kNoNode;
 }
 
@@ -179,7 +195,7 @@ std::optional<size_t> ReplicaBalancer::FindMovableGroup(NodeId source, Search& s
     if (slot == group.targets.size() || (found && !is_held)) continue;
     const bool fits = domains_.Fits(group.targets, slot, destination);
     has_fit |= fits || Contains(group.targets, destination);
-    if (!fits || !IsImprovement(source, destination, group.size)) continue;
+    if (!fits || !IsImprovement(source, destination, group.size) || !HasSpace(destination, group)) continue;
     if ((search.has_passed_source && GetExcess(source) < group.size / 2) ||
         (search.has_passed_destination && GetExcess(destination) > -group.size / 2)) {
       continue;
@@ -209,7 +225,8 @@ void ReplicaBalancer::MoveBundle(size_t index, NodeId source, NodeId destination
   for (const uint32_t other : groups_by_node_[source]) {
     const PlacementGroup& group = groups_[other];
     if (bundle_size == kMaxBundleSize || changed_groups_.size() >= max_changes_) return;
-    if (!group.may_move || !std::ranges::is_permutation(group.targets, targets)) continue;
+    if (!group.may_move || !std::ranges::is_permutation(group.targets, targets) || !HasSpace(destination, group))
+      continue;
     if (std::min(GetExcess(source), -GetExcess(destination)) <
         group.size * (limits_.expects_splits ? 1 : kSizeMargin / 2))
       continue;
@@ -228,6 +245,7 @@ void ReplicaBalancer::MoveReplica(size_t index, size_t slot, NodeId destination)
     host_move_costs_[domains_.GetHost(node)] += group.move_cost;
     UpdateRank(node);
   }
+  received_bytes_[destination] += GetCopiedBytes(group, destination);
   group.may_move = false;
   changed_groups_.insert(index);
 }

@@ -33,6 +33,7 @@ class ReplicaBalancer {
   bool HasDeferredMove() const { return has_deferred_move_ || has_busy_host_; }
   // Whether a move has had to wait for PlacementLimits::moves_per_host.
   bool HasBusyHost() const { return has_busy_host_; }
+  const std::set<size_t>& GetGroupsWithoutSpace() const { return groups_without_space_; }
 
  private:
   struct Rank {
@@ -57,11 +58,12 @@ class ReplicaBalancer {
   double GetExcess(NodeId node) const { return loads_[node] - shares_[node]; }
   bool IsUnbalanced(NodeId node) const;
   bool IsBusy(NodeId node, double move_cost) const;
+  bool HasSpace(NodeId node, const PlacementGroup& group) const;
   bool IsImprovement(NodeId source, NodeId destination, double size) const;
   void UpdateRank(NodeId node);
 
   // Returns kNoNode if no node fits, or if the move must wait.
-  NodeId FindEmptiestNode(const PlacementGroup& group, size_t slot);
+  NodeId FindEmptiestNode(size_t index, size_t slot);
   bool MoveFromFullestNode(Search& search);
   // Returns the index of a group whose replica on `source` can move now.
   std::optional<size_t> FindMovableGroup(NodeId source, Search& search);
@@ -80,6 +82,8 @@ class ReplicaBalancer {
   std::vector<double> tolerances_;
   std::vector<double> shares_;
   std::vector<double> host_move_costs_;
+  std::vector<double> received_bytes_;  // By node, in this step.
+  std::set<size_t> groups_without_space_;
   double mean_size_ = 0;
   double min_size_ = std::numeric_limits<double>::infinity();
   std::vector<Rank> ranks_;      // By node.

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory, mount_tmpfs
 from cluster.status_codes import OK
 
@@ -27,7 +27,7 @@ def write_burst(cluster):
 
 @pytest.mark.long
 @pytest.mark.cores(3)
-@parametrize_trigger(mark_known_issue("each child gets a copy of all request results of its parent"))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_writes_continue_after_splits(unstarted_cluster, has_trigger):
     cluster, keys = unstarted_cluster, make_keys(100, 16)
     with contextlib.ExitStack() as stack:

@@ -54,12 +54,7 @@ size_t CountFullGroups(const ClusterView& view) {
   const auto is_full = [&](Member member) { return map.IsLive(member) && is_node_full(member.node); };
   return std::ranges::count_if(map.groups, [&](const GroupRow& row) {
     const auto has_space = [&](Member voter) { return map.IsLive(voter) && !is_full(voter); };
-    // Rule K: its credit for records is about to end, and no other node will replace it.
-    const auto stops_puts = [&](Member voter) {
-      return is_full(voter) && view.reports.FindStatus(voter.node)->space == SpaceState::kExhausted &&
-             Contains(row.targets, voter.node);
-    };
-    return is_full(row.primary) || std::ranges::any_of(row.voters, stops_puts) ||
+    return is_full(row.primary) ||
            (std::ranges::any_of(row.voters, is_full) && std::ranges::count_if(row.voters, has_space) < 2);
   });
 }
@@ -296,6 +291,7 @@ json DescribeCluster(const ClusterView& view) {
   result["serving"] = health.IsServing();
   const size_t full_group_count = CountFullGroups(view);
   result["full_group_count"] = full_group_count;
+  result["unplaced_group_count"] = view.planner.GetGroupsWithoutSpace().size();
   uint64_t quarantined_count = 0;
   for (NodeId node = 0; node < map.nodes.size(); ++node)
     quarantined_count += CountQuarantinedVersions(view.log.GetState(), view.reports, node);
@@ -361,6 +357,8 @@ json ExplainGroup(const ClusterView& view, GroupId group) {
   } else if (state == GroupState::kDegraded) {
     reason = ExplainDegradation(view, group);
   }
+  if (view.planner.GetGroupsWithoutSpace().contains(group))
+    reason += "; no node that may take its copy has the space for it, so add nodes or delete objects";
   if (view.reports.MayLackObjects(group)) {
     reason += "; no live voter holds all its objects, so some may be unreadable";
   }

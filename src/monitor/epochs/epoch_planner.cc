@@ -18,6 +18,8 @@ namespace {
 
 constexpr size_t kMaxPromptBootCount = 100;
 constexpr size_t kNodesPerColdStartTimeout = 100;
+// Another program's files change the space for moves without a change of any group's size.
+constexpr Duration kDiskResizeInterval = 5s;
 
 }  // namespace
 
@@ -223,10 +225,13 @@ bool EpochPlanner::PlanTargetChanges(EpochBuilder& builder) {
   const bool expects_splits = !split_policy_.IsSettled(state_);
   if (is_unchanged && idle_step_ && idle_step_->epoch == state_.map.epoch &&
       idle_step_->expects_splits == expects_splits &&
-      (idle_step_->usage_version == usage_version || clock_.now < idle_step_->time + resize_interval)) {
+      clock_.now <
+          idle_step_->time + (idle_step_->usage_version == usage_version ? kDiskResizeInterval : resize_interval)) {
     return !idle_step_->has_deferred_move;
   }
   const PlacementStep step = RebalanceTargets(builder, reports_, options_, expects_splits);
+  groups_without_space_.clear();
+  for (const size_t index : step.groups_without_space) groups_without_space_.insert(builder.GetGroupIds()[index]);
   const bool is_idle = step.changed_groups.empty() && !step.is_cut_short;
   if (is_idle && is_unchanged)
     idle_step_ = {state_.map.epoch, usage_version, clock_.now, step.has_deferred_move, expects_splits};

@@ -42,6 +42,8 @@ class EpochPlanner {
   bool HasRequestedWork() const;
   // Whether no change of targets is planned.
   bool IsBalanced();
+  // Returns the groups of which the latest step could not move a copy for lack of space.
+  const std::set<GroupId>& GetGroupsWithoutSpace() const { return groups_without_space_; }
 
   // Returns the next epoch if one is due and changes anything.
   std::optional<EpochBuilder> PlanEpoch();
@@ -89,6 +91,7 @@ class EpochPlanner {
   bool has_urgent_status_ = false;    // A node may have asked to be marked down, slow or full.
   std::set<NodeId> returning_nodes_;  // They are marked down, but have sent a status since.
   std::optional<IdleStep> idle_step_;
+  std::set<GroupId> groups_without_space_;
   TimePoint start_time_;
   TimePoint next_evaluation_time_;
   TimePoint next_boot_epoch_time_;

@@ -1,6 +1,7 @@
 #include "monitor/placement/group_split.h"
 
 #include "base/status.h"
+#include "monitor/placement/split_space.h"
 
 namespace kaskade {
 
@@ -22,6 +23,7 @@ Status SplitGroups(EpochBuilder& builder, const ReportTable& reports, const std:
   if (!map.HasVersion(ClusterVersion::kUpgradedClients)) {
     return {StatusCode::kConditionFailed, "splits need cluster version 3; run `kaskade finish-upgrade`"};
   }
+  SplitSpace space(map, reports);
   for (const uint64_t number : groups) {
     if (number <= UINT32_MAX && map.groups.IsRetired(number)) continue;
     const Result<GroupId> group = FindLeaf(map, number);
@@ -30,6 +32,7 @@ Status SplitGroups(EpochBuilder& builder, const ReportTable& reports, const std:
       return MakeError(StatusCode::kInvalidArgument, "group {} has too few hashes for another split", *group);
     }
     if (!is_forced) KASKADE_RETURN_IF_ERROR(CheckReadyForSplit(builder, reports, *group));
+    KASKADE_RETURN_IF_ERROR(space.ReserveSpace(*group));
     builder.SplitGroup(*group);
   }
   return {};

@@ -61,19 +61,21 @@ void SplitPolicy::PlanSplits(EpochBuilder& builder) {
     expected_count += size_t{1} << std::max(full_depth - tree.GetDepth(group), 0);
   }
   std::vector<uint32_t> copy_counts;
+  SplitSpace space(builder.GetBase().map, reports_);
   // Ascending IDs have descending widths.
   for (const GroupId group : builder.GetGroupIds()) {
     const int depth = tree.GetDepth(group);
     const bool is_extra = depth == full_depth && expected_count < planned_count_;
     if (depth >= full_depth && !is_extra && !HasTooManyObjects(group)) continue;
     if (copy_counts.empty()) copy_counts = CountCopies(builder);
-    if (!RequestSplit(builder, group, copy_counts)) continue;
+    if (!RequestSplit(builder, group, copy_counts, space)) continue;
     has_pending_split_ = true;
     if (is_extra && builder.IsSplit(group)) ++expected_count;
   }
 }
 
-bool SplitPolicy::RequestSplit(EpochBuilder& builder, GroupId group, std::vector<uint32_t>& copy_counts) {
+bool SplitPolicy::RequestSplit(EpochBuilder& builder, GroupId group, std::vector<uint32_t>& copy_counts,
+                               SplitSpace& space) {
   const VoterSet voters = builder.GetRow(group).voters;
   // After a large addition this keeps the splits just ahead of the moves.
   const auto has_room = [&](Member voter) {
@@ -88,6 +90,7 @@ bool SplitPolicy::RequestSplit(EpochBuilder& builder, GroupId group, std::vector
       !std::ranges::all_of(voters, has_time) || !CheckReadyForSplit(builder, reports_, group).ok()) {
     return true;
   }
+  if (!space.ReserveSpace(group).ok()) return false;
   builder.SplitGroup(group);
   ++epoch_split_count_;
   const auto object_count = static_cast<int64_t>(std::min(usage->object_count, 100 * options_.max_group_object_count));

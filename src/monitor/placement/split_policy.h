@@ -4,6 +4,7 @@
 
 #include "monitor/epochs/epoch_builder.h"
 #include "monitor/options.h"
+#include "monitor/placement/split_space.h"
 #include "monitor/report_table.h"
 
 namespace kaskade {
@@ -27,7 +28,7 @@ class SplitPolicy {
   size_t ComputeNeededCount(const std::vector<NodeRecord>& nodes) const;
   bool HasTooManyObjects(GroupId group) const;
   // Splits `group` if it is ready and its voters have time for it. Returns false if waiting would not help.
-  bool RequestSplit(EpochBuilder& builder, GroupId group, std::vector<uint32_t>& copy_counts);
+  bool RequestSplit(EpochBuilder& builder, GroupId group, std::vector<uint32_t>& copy_counts, SplitSpace& space);
 
   const MonitorOptions& options_;
   const Clock& clock_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "map/domain_rule.h"
@@ -19,6 +20,8 @@ constexpr double kMinCountedWidth = 0.95;
 // A smaller group takes a smaller part of MonitorOptions::moves_per_host, since its move is mostly waiting for epochs.
 constexpr double kFullCostBytes = 64 << 20;
 constexpr double kMinMoveCost = 1.0 / 8;
+// No move takes a disk past this part of its size. The rest is for puts, and for the errors of the estimates.
+constexpr double kMaxPlannedFill = 0.9;
 
 // A node whose disk is not known has the mean size of the others. All sizes are 1 if none is known.
 std::vector<double> ListCapacities(const EpochBuilder& builder) {
@@ -50,6 +53,16 @@ bool HasSpaceForGroups(const EpochBuilder& builder, const ReportTable& reports, 
          reports.GetObservation(source).status.used_bytes;
 }
 
+// Returns the size of the disk of `node` without other programs' files, or infinity if that is not known.
+double GetUsableBytes(const EpochBuilder& builder, const ReportTable& reports, NodeId node) {
+  const NodeStatus& status = reports.GetObservation(node).status;
+  const NodeLedger& ledger = builder.GetLedger(node);
+  const double bytes = static_cast<double>(status.used_bytes) + static_cast<double>(status.available_bytes);
+  if (bytes != 0 && status.store_id == ledger.store_id) return bytes;
+  return ledger.disk && ledger.disk->capacity_bytes != 0 ? static_cast<double>(ledger.disk->capacity_bytes)
+                                                         : std::numeric_limits<double>::infinity();
+}
+
 std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const ReportTable& reports,
                                          const MonitorOptions& options, const std::vector<double>& capacities) {
   const std::vector<NodeRecord>& records = builder.GetNodes();
@@ -69,6 +82,7 @@ std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const Repo
     if (!record.in || (record.full && empties_full_nodes && HasSpaceForGroups(builder, reports, node))) continue;
     nodes[node].weight = capacities[node] * record.weight * ledger.load_percent;
     nodes[node].may_receive = record.up && !record.full && !record.slow;
+    nodes[node].spare_bytes = kMaxPlannedFill * GetUsableBytes(builder, reports, node);
   }
   return nodes;
 }
@@ -101,7 +115,7 @@ void AddRunningMove(const EpochBuilder& builder, const ReportTable& reports, Gro
   }
 }
 
-// Sets the widths, sizes and move costs of `groups`. Returns the part of the hashes whose groups are counted.
+// Sets the widths, sizes, bytes and move costs of `groups`. Returns the part of the hashes whose groups are counted.
 double EstimateSizes(const EpochBuilder& builder, const UsageTable& usage, double capacity_bytes,
                      std::vector<PlacementGroup>& groups) {
   const GroupTree tree = builder.GetBase().map.groups.GetTree();
@@ -125,9 +139,52 @@ double EstimateSizes(const EpochBuilder& builder, const UsageTable& usage, doubl
   for (PlacementGroup& group : groups) {
     const double bytes = group.size < 0 ? total_bytes * group.width : group.size;
     group.move_cost = counted_width == 0 ? kMinMoveCost : std::clamp(bytes / kFullCostBytes, kMinMoveCost, 1.0);
+    group.bytes = bytes;
     group.size = bytes + added_bytes * group.width;
   }
   return counted_width;
+}
+
+// Takes from each node's spare bytes what it holds, and what it has yet to copy as a target. The counts of the groups
+// lag, and omit most of the index. So what the disks hold beyond them is added to the `groups`, by their widths.
+void SubtractCommittedBytes(const EpochBuilder& builder, const ReportTable& reports,
+                            std::vector<PlacementGroup>& groups, std::vector<PlacementNode>& nodes) {
+  struct Holding {
+    double counted_bytes = 0;
+    double width = 0;
+    double surplus_bytes = 0;  // Its live bytes less `counted_bytes`, or 0 if it does not report them.
+  };
+  std::vector<Holding> holdings(nodes.size());
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const GroupRow& row = builder.GetRow(builder.GetGroupIds()[index]);
+    const auto add_copy = [&](NodeId node) {
+      holdings[node].counted_bytes += groups[index].bytes;
+      holdings[node].width += groups[index].width;
+    };
+    std::ranges::for_each(groups[index].holders, add_copy);
+    for (const Member voter : row.voters) {
+      if (Contains(row.targets, voter.node)) add_copy(voter.node);
+    }
+  }
+  Holding total;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    const NodeObservation& observation = reports.GetObservation(node);
+    if (reports.FindStatus(node) == nullptr || !observation.storage.garbage_bytes) continue;
+    holdings[node].surplus_bytes = static_cast<double>(observation.status.used_bytes) -
+                                   static_cast<double>(*observation.storage.garbage_bytes) -
+                                   holdings[node].counted_bytes;
+    if (holdings[node].width == 0) continue;
+    total.surplus_bytes += std::max(holdings[node].surplus_bytes, 0.0);
+    total.width += holdings[node].width;
+  }
+  const double bytes_per_width = total.width == 0 ? 0 : total.surplus_bytes / total.width;
+  for (NodeId node = 0; node < nodes.size(); ++node)
+    nodes[node].spare_bytes -= std::max(holdings[node].surplus_bytes - bytes_per_width * holdings[node].width, 0.0);
+  for (PlacementGroup& group : groups) {
+    group.bytes += bytes_per_width * group.width;
+    for (const NodeId node : group.targets) nodes[node].spare_bytes -= group.bytes;
+    for (const NodeId node : group.holders) nodes[node].spare_bytes -= group.bytes;
+  }
 }
 
 }  // namespace
@@ -177,6 +234,7 @@ PlacementStep RebalanceTargets(EpochBuilder& builder, const ReportTable& reports
     if (!is_in_place || !row.past_members.empty()) group.holders = ListFormerHolders(builder, row);
     if (!is_in_place) AddRunningMove(builder, reports, ids[index], group.move_cost, nodes);
   }
+  SubtractCommittedBytes(builder, reports, groups, nodes);
   const PlacementLimits limits{
       .max_changes = options.retargets_per_epoch,
       .max_optional_changes = options.optional_retargets_per_epoch,

@@ -70,6 +70,31 @@ TEST_F(TargetPolicyTest, LargeGroupsLeaveANodeWithinTheLimitOfItsHost) {
   EXPECT_FALSE(cluster_.GetMonitor(0).GetHealth().is_balanced);
 }
 
+// Node 3 is the only other one in the rack of node 0, and has 60 GiB of groups.
+TEST_F(TargetPolicyTest, DrainMovesOnlyWhatFits) {
+  cluster_.count_group = [](GroupId group) { return GroupUsage{group, kGibibyte}; };
+  Start();
+  cluster_.KillNode(0);
+  ASSERT_EQ(cluster_.CallMonitor({{"command", "change-membership"}, {"drained", {0}}}).code, StatusCode::kOk);
+  cluster_.RunFor(10s);
+  EXPECT_EQ(SumOnNode(3), 90);
+  EXPECT_EQ(nlohmann::json::parse(cluster_.CallMonitor({{"command", "status"}}).json).at("unplaced_group_count"), 30);
+  cluster_.nodes[3].status.available_bytes = 200 * kGibibyte;
+  cluster_.RunFor(10s);
+  EXPECT_EQ(SumOnNode(0), 0);
+}
+
+TEST_F(TargetPolicyTest, BalancingLeavesTheSpaceOfAnotherProgram) {
+  cluster_.count_group = [](GroupId group) { return GroupUsage{group, kGibibyte}; };
+  Start();
+  cluster_.nodes[3].status.used_bytes = 60 * kGibibyte;
+  cluster_.nodes[3].status.available_bytes = 10 * kGibibyte;
+  cluster_.RunFor(10s);
+  ASSERT_EQ(Reweight(3, 1000), StatusCode::kOk);
+  cluster_.RunFor(10s);
+  EXPECT_EQ(SumOnNode(3), 63);
+}
+
 TEST_F(TargetPolicyTest, CountsFromDifferentTimesMoveNothingDuringABulkLoad) {
   const TimePoint start_time = cluster_.clock.now;
   // Every group grows at the same rate for 60 s, and each primary counts every 5 s.

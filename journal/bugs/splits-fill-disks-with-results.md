@@ -1,0 +1,14 @@
+# Splits after a burst of writes filled nearly empty disks
+
+**Found by** independent model testers of the limits and of the store. After 180,000 overwrites, five rounds of splits filled disks of 64 MB. One forced split of full disks stopped their deletes.
+
+**Cause.** Each child gets all request results of its parent, a fork needs no credit, and the monitors did not know their size.
+
+**Fix.** From cluster version 4 a primary reports each group's number of results. The monitors split a group only if all results on each voter would then fit half of its free space, or 256 KiB. That holds for `--force` and for automatic splits.
+A child that is not reported yet counts with all results of its ancestor, and those on disk count again, so that consecutive commands need no fresh status.
+
+**Not done.** Dividing the results between the children needs each result's key hash, which changes the results in the store, in snapshots and in catch-up pages. So a node that was down during many splits still copies its old results to every leaf at its start.
+
+**Cost.** A split of nearly full disks waits up to about 2 minutes after a burst of writes. A few bytes for each group in a report.
+
+**Test.** `tests/promises/test_splits_after_write_burst.py`, and `SplitSpaceTest`.
