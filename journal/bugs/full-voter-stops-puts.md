@@ -16,6 +16,9 @@ If the records still do not fit, it falls behind and catches up later, as it did
 | A flag on the journal's "set a record" | An erase followed by an install could lose the record in a crash. A salvage needs no change. |
 | The primary drops a voter that stays behind, as it does a dead one | Written, and removed: the monitors still change the voters of no settled row, which [has caused a loop of epochs](stuck-voter-causes-epoch-loop.md) |
 
+**Follow-up.** A voter that fell behind without a restart stayed eligible for ballots. Beside a primary with a hung disk, its offer then started a term that could commit nothing, and listings failed.
+`test_reads_continue_after_a_pause_of_the_hung_primary` showed that. Such a voter now asks the monitors instead of offering.
+
 **What remains.** A voter whose records do not fit keeps its vote, so its groups purge no tombstones, and one more failure stops them. Before the fix, puts stopped first, unless the voter had been absent.
 Payloads of up to three times their record are not evicted, and nothing is below cluster version 4.
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "replication/catch_up/skip_mark.h"
 #include "replication/election/report.h"
 
 namespace kaskade {
@@ -98,7 +99,9 @@ std::optional<Member> Takeover::FindSuccessor() const {
 }
 
 void Takeover::ReplacePrimary(Member successor) {
-  if (!OfferBallot(successor)) RequestPrimary(successor.node);
+  // Rule K: the winner could commit nothing with this voter, so the offer would only end a term that may still work.
+  const bool forms_no_pair = !replica_.context.store.HasCredit(SpaceUse::kRetention) && FindSkipMark(replica_);
+  if (forms_no_pair || !OfferBallot(successor)) RequestPrimary(successor.node);
 }
 
 void Takeover::HandleLostOffer(const Offer& offer) {
