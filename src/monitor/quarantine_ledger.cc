@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "base/store_id.h"
 #include "monitor/boot_registry.h"
+#include "monitor/former_stores.h"
 
 namespace kaskade {
 namespace {
@@ -13,22 +14,32 @@ std::vector<StoreQuarantine> ListRecordedQuarantines(const NodeLedger& ledger) {
   return ledger.disk && ledger.disk->quarantines ? *ledger.disk->quarantines : std::vector<StoreQuarantine>();
 }
 
-// Of the current store.
-QuarantineStatus GetRecordedStatus(const NodeLedger& ledger) {
+StoreQuarantine GetRecordedQuarantine(const NodeLedger& ledger, uint64_t store_id) {
   const std::vector<StoreQuarantine> stores = ListRecordedQuarantines(ledger);
-  const auto store = std::ranges::find(stores, GetStoreOrigin(ledger.store_id), &StoreQuarantine::store_origin);
-  return store == stores.end() ? QuarantineStatus() : store->status;
+  const auto store = std::ranges::find(stores, GetStoreOrigin(store_id), &StoreQuarantine::store_origin);
+  return store == stores.end() ? StoreQuarantine{GetStoreOrigin(store_id)} : *store;
 }
 
-// Sets the status of the current store, and forgets the former stores that hold nothing. Requires: `ledger.disk`.
-void SetRecordedStatus(NodeLedger& ledger, const QuarantineStatus& status) {
-  const uint32_t origin = GetStoreOrigin(ledger.store_id);
+// Also forgets the other stores that hold nothing. Requires: `ledger.disk`.
+void SetRecordedQuarantine(NodeLedger& ledger, const StoreQuarantine& changed) {
   std::vector<StoreQuarantine> stores = ListRecordedQuarantines(ledger);
   std::erase_if(stores, [&](const StoreQuarantine& store) {
-    return store.store_origin == origin || store.status.HasSameCounts({});
+    return store.store_origin == changed.store_origin ||
+           (store.store_origin != GetStoreOrigin(ledger.store_id) && store.status.HasSameCounts({}));
   });
-  stores.push_back({origin, status});
+  stores.push_back(changed);
   ledger.disk->quarantines = stores;
+}
+
+// Both are of the current store.
+QuarantineStatus GetRecordedStatus(const NodeLedger& ledger) {
+  return GetRecordedQuarantine(ledger, ledger.store_id).status;
+}
+
+void SetRecordedStatus(NodeLedger& ledger, const QuarantineStatus& status) {
+  StoreQuarantine store = GetRecordedQuarantine(ledger, ledger.store_id);
+  store.status = status;
+  SetRecordedQuarantine(ledger, store);
 }
 
 // Returns the newer of the status that `reports` has of the current store of `node`, and the one that `state` records.
@@ -36,9 +47,9 @@ QuarantineStatus GetCurrentStatus(const MonitorState& state, const ReportTable& 
   const NodeRecord& record = state.map.GetNode(node);
   if (record.weight == 0) return {};  // Its store was declared lost, or removed.
   const NodeLedger& ledger = state.GetLedger(node);
-  const QuarantineStatus recorded = GetRecordedStatus(ledger);
+  const auto [origin, recorded, lineage] = GetRecordedQuarantine(ledger, ledger.store_id);
   const NodeObservation& observation = reports.GetObservation(node);
-  if (GetStoreOrigin(observation.status.store_id) != GetStoreOrigin(ledger.store_id)) return recorded;
+  if (GetStoreOrigin(observation.status.store_id) != origin || observation.status.map_epoch < lineage) return recorded;
   if (!observation.status.quarantine)
     return recorded.incarnation != 0 ? recorded
                                      : QuarantineStatus{observation.quarantined_count, 0, record.incarnation};
@@ -54,7 +65,7 @@ QuarantineStatus GetCurrentStatus(const MonitorState& state, const ReportTable& 
 
 QuarantineStatus SumFormerQuarantines(const NodeLedger& ledger) {
   QuarantineStatus sum;
-  for (const auto& [origin, status] : ListRecordedQuarantines(ledger)) {
+  for (const auto& [origin, status, lineage] : ListRecordedQuarantines(ledger)) {
     if (origin == GetStoreOrigin(ledger.store_id)) continue;
     sum.version_count += status.version_count;
     sum.unchecked_copy_count += status.unchecked_copy_count;
@@ -87,6 +98,22 @@ void RecordBootedStores(EpochBuilder& builder, const std::vector<BootRequest>& r
     if (const NodeRecord& old = base.map.GetNode(request.node); old.weight == 0 && old.generation != 0)
       SetRecordedStatus(ledger, {.unchecked_copy_count = 1, .incarnation = builder.GetNode(request.node).incarnation});
   }
+}
+
+void RecordUncheckedCopy(EpochBuilder& builder, Member member) {
+  NodeLedger& ledger = builder.EditLedger(member.node);
+  if (!builder.GetBase().map.HasVersion(ClusterVersion::kServersAfter030) || !ledger.disk) return;
+  uint64_t store_id = ledger.store_id;
+  if (!builder.IsCurrent(member)) {
+    const auto former = std::ranges::find(ledger.former_stores, member.generation, &FormerStore::generation);
+    if (former == ledger.former_stores.end() || IsSuperseded(*former, ledger)) return;
+    store_id = former->store_id;
+  }
+  StoreQuarantine store = GetRecordedQuarantine(ledger, store_id);
+  if (store.lineage != builder.GetEpoch()) store.status.unchecked_copy_count = 0;
+  ++store.status.unchecked_copy_count;
+  store.lineage = builder.GetEpoch();
+  SetRecordedQuarantine(ledger, store);
 }
 
 Status CheckQuarantineIsEmpty(const MonitorState& state, const ReportTable& reports, NodeId node) {

@@ -37,6 +37,7 @@ struct FormerStore {
 struct StoreQuarantine {
   uint32_t store_origin = 0;  // GetStoreOrigin of its ID.
   QuarantineStatus status;
+  Epoch lineage = 0;  // The latest that has started without this store. A status from an earlier map does not count.
 
   bool operator==(const StoreQuarantine&) const = default;
 };

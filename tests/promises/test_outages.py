@@ -7,6 +7,7 @@ import time
 import pytest
 
 from cluster.harness import RECOVERY_ACTIONS
+from cluster.status_codes import CONDITION_FAILED
 from promises.clients import NativeClient
 from promises.faults import (
     apply_faults,
@@ -60,6 +61,10 @@ def test_power_cut_after_which_a_rack_and_a_monitor_never_return(record_load, ge
         recorder.read_all_keys()
         cluster.run("drain", f"rack:{lost_rack}")
         cluster.wait_until_clean()
+        if command == "trust-disks":  # Nobody has stated yet that those disks are destroyed.
+            result = cluster.run("safe-to-destroy", f"rack:{lost_rack}", check=False)
+            assert result.returncode == CONDITION_FAILED and b"declare-lost" in result.stderr, result
+            cluster.run("declare-lost", "--yes", f"rack:{lost_rack}")
         cluster.run("safe-to-destroy", f"rack:{lost_rack}")
         cluster.apply_fault("restart", "all")
 

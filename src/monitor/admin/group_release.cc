@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "map/quorum.h"
 #include "monitor/placement/voter_changes.h"
+#include "monitor/quarantine_ledger.h"
 #include "wire/copy_progress.h"
 
 namespace kaskade {
@@ -48,6 +49,7 @@ Status RestartWithoutAbsentVoter(EpochBuilder& builder, const GroupRelease& rele
   std::vector<NodeId> holders = {release.source};
   for (const Member voter : row.voters) {
     if (voter.node != release.source) holders.push_back(voter.node);
+    if (!builder.IsLive(voter)) RecordUncheckedCopy(builder, voter);
   }
   const Epoch old_lineage = row.lineage;
   KASKADE_RETURN_IF_ERROR(RestartLineage(builder, release.group, holders));
