@@ -179,7 +179,9 @@ class Mirror:
             elif row["state"] == POSSIBLY_LOST:
                 self.execute(f"UPDATE objects SET shown_version = :version WHERE {IS_ROW}", change)
         elif change["change"] == "put":
-            self.execute(f"UPDATE objects SET state = {CURRENT} WHERE {IS_ROW} AND state = {UNCONFIRMED}", change)
+            # In these states the end of a scan would replace the task by a delete.
+            self.execute(f"UPDATE objects SET state = {CURRENT} WHERE {IS_ROW}"
+                         f" AND state IN ({UNCONFIRMED}, {OBSOLETE})", change)
             is_survivor = self.execute("SELECT 1 FROM loss_scans WHERE :hash BETWEEN first_hash AND last_hash", change)
             # A later rescan shows a survivor again, and it is then no new write either.
             is_survivor += self.execute(f"SELECT 1 FROM tasks WHERE {IS_ROW} AND json_extract(change, '$.is_survivor')"

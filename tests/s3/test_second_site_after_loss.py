@@ -201,6 +201,19 @@ def test_survivor_that_the_source_denies_is_named_and_retried(start_source, s3, 
     assert read_bucket(s3, bucket) == ({"key": b"survivor"} if resolution == "return" else {})
 
 
+def test_end_of_another_scan_keeps_the_put_that_follows_a_deferred_delete(start_source, s3, bucket):
+    _, client, pipeline = start_source()
+    put_objects(client, ["key"], b"first")
+    pipeline.run_once()
+    client.delete_object(Bucket=BUCKET, Key="key")
+    delete_lines = pipeline.read_changes()
+    put_objects(client, ["key"], b"second")
+    assert pipeline.handle_changes(delete_lines).returncode == 0
+    scan = [json.dumps({"change": kind, "first_hash": 0, "last_hash": 0}) + "\n" for kind in ("rescan", "rescan-end")]
+    assert pipeline.handle_changes(pipeline.read_changes() + "".join(scan).encode()).returncode == 0
+    assert read_bucket(s3, bucket) == {"key": b"second"}
+
+
 def test_failed_object_is_retried_after_its_cursor_is_saved(start_source, s3, bucket):
     _, client, pipeline = start_source()
     put_objects(client, ["key"], b"value")
