@@ -242,7 +242,8 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
     int refused_count = 0;
     Duration max_flight_time{};
     Duration max_wait_after_outage{};  // Since the request's arrival, or since its group returned.
-    std::vector<Duration> new_waits;   // Of the requests that arrived and completed.
+    Duration max_ideal_wait{};
+    std::vector<Duration> new_waits;  // Of the requests that arrived and completed.
   };
 
   AdmissionModelTest() {
@@ -259,13 +260,10 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
         clocks_[index] = {clock_.now,
                           static_cast<uint64_t>(ToMicroseconds(clock_.now - TimePoint() + (index * clock_skew_)))};
       }
-      DeliverReplies(start);
-      EndLeases();
-      for (AdmissionControl& client : clients_) client.RecordBusyTime(busy_time_);
-      for (int count = arrivals(random_); count > 0; --count) StartRequest();
-      for (AdmissionControl& client : clients_) {
-        while (AdmissionTicket* ticket = client.AdmitNext()) Send(static_cast<Request&>(*ticket));
-      }
+      arrival_times_.insert(arrival_times_.end(), arrivals(random_), clock_.now);
+      const bool is_paused = DrawPause();
+      if (!is_paused) RunClients(start);
+      RunIdealQueue(is_paused);
       for (int count = 0; count < capacity_ && !server_queue_.empty(); ++count, server_queue_.pop_front()) {
         replies_.emplace_back(clock_.now + delay_, server_queue_.front());
       }
@@ -294,7 +292,9 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
   ClientCoreOptions options_;
   int capacity_ = kCapacity;
   Duration delay_ = 4ms;
-  Duration busy_time_{};       // Of each client's thread in each step.
+  Duration busy_time_{};     // Of each client's thread in each step.
+  double paused_share_ = 0;  // Of the time, for all clients at once.
+  Duration mean_pause_ = 60ms;
   Duration clock_skew_ = 1ms;  // Between the wall clocks of two successive clients.
 
  private:
@@ -304,12 +304,44 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
     TimePoint send_time;
   };
 
-  void StartRequest() {
+  bool DrawPause() {
+    if (paused_share_ == 0) return false;
+    const double end_probability = 1ms / std::chrono::duration<double>(mean_pause_);
+    const double start_probability = end_probability * paused_share_ / (1 - paused_share_);
+    is_paused_ ^= std::bernoulli_distribution(is_paused_ ? end_probability : start_probability)(random_);
+    return is_paused_;
+  }
+
+  void RunClients(TimePoint start) {
+    DeliverReplies(start);
+    EndLeases();
+    for (AdmissionControl& client : clients_) client.RecordBusyTime(busy_time_);
+    for (const TimePoint time : arrival_times_) StartRequest(time);
+    for (AdmissionControl& client : clients_) {
+      while (AdmissionTicket* ticket = client.AdmitNext()) Send(static_cast<Request&>(*ticket));
+      client.GetPauseMeter().RecordPollDeadline(clock_.now + 1ms);
+    }
+  }
+
+  // The same arrivals and pauses, for a client without a window in front of a server of its own.
+  void RunIdealQueue(bool is_paused) {
+    if (!is_paused) {
+      for (; !ideal_replies_.empty() && ideal_replies_.front().first <= clock_.now; ideal_replies_.pop_front()) {
+        summary_.max_ideal_wait = std::max(summary_.max_ideal_wait, clock_.now - ideal_replies_.front().second);
+      }
+      for (const TimePoint time : std::exchange(arrival_times_, {})) ideal_queue_.push_back(time);
+    }
+    for (int count = 0; count < capacity_ && !ideal_queue_.empty(); ++count, ideal_queue_.pop_front()) {
+      ideal_replies_.emplace_back(clock_.now + delay_, ideal_queue_.front());
+    }
+  }
+
+  void StartRequest(TimePoint arrival_time) {
     AdmissionControl& client = clients_[random_() % clients_.size()];
     if (client.RefuseNewRequest(RequestCategory::kRead)) return void(++summary_.refused_count);
     Request& request = requests_.emplace_back();
     request.client = &client;
-    request.arrival_time = clock_.now;
+    request.arrival_time = arrival_time;
     request.client->Submit(request, {.group = static_cast<GroupId>(random_() % kGroupCount)});
     if (!request.IsQueued()) Send(request);
   }
@@ -354,6 +386,10 @@ class AdmissionModelTest : public testing::TestWithParam<size_t> {
   std::deque<Request*> server_queue_;
   std::deque<std::pair<TimePoint, Request*>> replies_;
   std::vector<TimePoint> outage_ends_ = std::vector<TimePoint>(kGroupCount);
+  bool is_paused_ = false;
+  std::vector<TimePoint> arrival_times_;  // Of the requests that the clients have not seen yet.
+  std::deque<TimePoint> ideal_queue_;
+  std::deque<std::pair<TimePoint, TimePoint>> ideal_replies_;  // The times of each reply, and of its request's arrival.
   Summary summary_;
 };
 
@@ -392,6 +428,30 @@ TEST_P(AdmissionModelTest, BacklogOfAnOutageDrainsAlsoIfSomeGroupsReturnLate) {
   StartOutage(kGroupCount / 4, 25s);
   delay_ *= 3;
   EXPECT_LE(Run(35s, 0.25).max_wait_after_outage, 4s);
+  EXPECT_EQ(CountQueued(), 0);
+}
+
+TEST_P(AdmissionModelTest, PausedClientWaitsAboutAsLongAsAnIdealQueue) {
+  delay_ = 10ms;
+  capacity_ = 5 * kCapacity;
+  Run(2s, 0.5);
+  for (const Duration mean_pause : {20ms, 60ms, 200ms}) {
+    for (const double paused_share : {0.2, 0.5, 0.8}) {
+      mean_pause_ = mean_pause;
+      paused_share_ = paused_share;
+      const Summary summary = Run(20s, 2.5 * (1 - paused_share));
+      EXPECT_LE(summary.max_wait_after_outage, 3 * summary.max_ideal_wait / 2) << paused_share;
+    }
+  }
+}
+
+TEST_P(AdmissionModelTest, BacklogWaitsAboutAsLongAsInAnIdealQueueAfterCapacityAndLatencyRise) {
+  Run(2s, 0.5);
+  Run(10s, 4);
+  capacity_ = 5 * kCapacity;
+  delay_ *= 3;
+  const Summary summary = Run(30s, 1.3);
+  EXPECT_LE(summary.max_wait_after_outage, 3 * summary.max_ideal_wait / 2);
   EXPECT_EQ(CountQueued(), 0);
 }
 
