@@ -294,6 +294,7 @@ void ClientContext::HandleMessage(PeerId sender, Message&& message) {
   if (sender.role != Role::kNode) return;
   const auto node = static_cast<NodeId>(sender.id);
   node_message_time_ = clock.now;
+  admission_.GetPauseMeter().RecordMessage();
   health.RecordMessage(node, message);
   if (std::holds_alternative<ReadReply>(message)) health.RecordReadReply(node);
   std::visit(

@@ -192,7 +192,7 @@ void AdmissionControl::Remove(AdmissionTicket& ticket, bool is_answered) {
   window_.RecordCompletion();
   if (ticket.is_sampled_) {
     window_.AddSample(ticket.GetKind(), ticket.cost_, ticket.send_time_, clock_.now,
-                      pause_meter_.GetPausedTime() - ticket.paused_time_);
+                      pause_meter_.GetOwnDelay(ticket.poll_count_, ticket.paused_time_));
   }
   float& reduction = lanes_[ticket.lane_index_].span_reduction;
   reduction = std::max(reduction - (kSpanGrowth * static_cast<float>(ticket.cost_)), 0.0F);
@@ -415,9 +415,10 @@ void AdmissionControl::Detach(AdmissionTicket& ticket) {
 
 void AdmissionControl::UpdateWindow() {
   if (window_.IsCongested()) window_.StartDrainIfDue(clock_);
-  const TimePoint running_time = pause_meter_.GetRunningTime();
-  if (running_time < update_time_ + options_.window_update_interval) return;
-  window_.UpdateLimit(running_time - std::exchange(update_time_, running_time), queue_length_ != 0);
+  if (clock_.now < update_time_ + options_.window_update_interval) return;
+  const Duration paused_time = pause_meter_.GetPausedTime();
+  window_.UpdateLimit(clock_.now - std::exchange(update_time_, clock_.now),
+                      paused_time - std::exchange(update_paused_time_, paused_time), queue_length_ != 0);
   if (window_.IsCongested()) credit_percent_ = std::min(credit_percent_, 100 * window_.GetLimit());
 }
 

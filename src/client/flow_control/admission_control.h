@@ -57,9 +57,10 @@ class AdmissionTicket {
   TimePoint lease_start_;
   TimePoint lease_end_ = kNever;
   TimePoint first_send_time_;
-  TimePoint send_time_;     // From which its latency is measured.
-  Duration paused_time_{};  // Of the PauseMeter at `send_time_`, or at `arrival_time_` before the first lease.
-  uint32_t sequence_ = 0;   // Its lane's `started_cost` at the start of its lease.
+  TimePoint send_time_;      // From which its latency is measured.
+  Duration paused_time_{};   // Of the PauseMeter at `send_time_`, or at `arrival_time_` before the first lease.
+  uint32_t sequence_ = 0;    // Its lane's `started_cost` at the start of its lease.
+  uint32_t poll_count_ = 0;  // Of the PauseMeter at `send_time_`.
   GroupId group_ = 0;
   uint32_t lane_index_ = 0;
   uint32_t payload_size_ = 0;
@@ -209,6 +210,7 @@ class AdmissionControl {
   }
   void StartSample(AdmissionTicket& ticket) const {
     ticket.send_time_ = clock_.now;
+    ticket.poll_count_ = pause_meter_.GetPollCount();
     ticket.paused_time_ = pause_meter_.GetPausedTime();
   }
   size_t GetCost(Share share) const { return running_costs_[static_cast<size_t>(share)]; }
@@ -258,7 +260,8 @@ class AdmissionControl {
   double mean_read_size_ = UINT32_MAX;  // Until the first reply, each read is as large as it can be.
   uint32_t read_size_count_ = 0;
 
-  TimePoint update_time_;  // The running time of the last update of `window_`.
+  TimePoint update_time_;          // Of `window_`.
+  Duration update_paused_time_{};  // Of `pause_meter_` at that time.
 };
 
 }  // namespace kaskade

@@ -455,6 +455,14 @@ TEST_P(AdmissionModelTest, BacklogWaitsAboutAsLongAsInAnIdealQueueAfterCapacityA
   EXPECT_EQ(CountQueued(), 0);
 }
 
+TEST_P(AdmissionModelTest, ClientThatSeldomRunsStillNoticesCongestion) {
+  capacity_ = 2;
+  paused_share_ = 0.9;
+  mean_pause_ = 30ms;
+  Run(2s, 0.05);
+  EXPECT_LE(Run(5s, 0.2).max_flight_time, 1500ms);
+}
+
 TEST_P(AdmissionModelTest, BusyThreadShedsOnlyWhatCannotStartBeforeItsTimeout) {
   options_.client.timeout = 10s;
   Run(2s, 0.4);

@@ -80,13 +80,13 @@ void RequestWindow::RecordBusyTime(Duration busy_time, TimePoint now) {
                           : static_cast<size_t>(std::max(timeout_seconds * completion_rate_ / busy_share_, max_limit_));
 }
 
-// A reply may have arrived at any time of a pause. So the latency that lowers the limit excludes all paused time, and
+// A reply may have arrived at any time of a pause. So the latency that lowers the limit excludes that time, and
 // the normal latency includes it.
-RequestWindow::Measurement RequestWindow::TakeMeasurement(Duration elapsed, bool has_queue) {
+RequestWindow::Measurement RequestWindow::TakeMeasurement(Duration running_time, bool has_queue) {
   // A client with an empty queue is not the cause of a high latency, which thus becomes normal.
-  const double rise = has_queue ? 0 : std::min(ToSeconds(elapsed) / kNormalLatencyRiseSeconds, 1.0);
+  const double rise = has_queue ? 0 : std::min(ToSeconds(running_time) / kNormalLatencyRiseSeconds, 1.0);
   const double cost_sum = kinds_[0].cost_sum + kinds_[1].cost_sum;
-  Measurement measurement{.rate = cost_sum / ToSeconds(elapsed)};
+  Measurement measurement{.rate = cost_sum / ToSeconds(running_time)};
   for (KindState& state : kinds_) {
     if (state.cost_sum == 0) continue;
     const double latency = state.latency_sum / state.cost_sum;
@@ -104,9 +104,11 @@ RequestWindow::Measurement RequestWindow::TakeMeasurement(Duration elapsed, bool
   return measurement;
 }
 
-void RequestWindow::UpdateLimit(Duration elapsed, bool has_queue) {
-  const Measurement measurement = TakeMeasurement(elapsed, has_queue);
-  silent_time_ = measurement.rate == 0 ? silent_time_ + elapsed : Duration{};
+void RequestWindow::UpdateLimit(Duration elapsed, Duration paused_time, bool has_queue) {
+  // The bound keeps the one batch that follows a pause from showing any rate.
+  const Duration running_time = std::max(elapsed - paused_time, options_.window_update_interval / 4);
+  const Measurement measurement = TakeMeasurement(running_time, has_queue);
+  silent_time_ = measurement.rate == 0 ? silent_time_ + running_time : Duration{};
   // A congested cluster still completes some requests. In an outage, extended leases would only hide the stalled lanes.
   if (silent_time_ > 2 * options_.resend_interval) {
     slow_time_ = {};

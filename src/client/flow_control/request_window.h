@@ -15,8 +15,8 @@ enum class RequestKind : uint8_t { kRead, kWrite };
 // how many may wait (journal/one-load-controller.md).
 //
 // The limit keeps the queueing delay in the cluster and the network near `max_queueing_delay`. That saturates the
-// nodes, and is too short to cause a resend. Any queued request may fill it. The delay and the rate are measured in
-// the client's running time (see PauseMeter), so the client's own pauses and long batches do not lower the limit.
+// nodes, and is too short to cause a resend. Any queued request may fill it. The delay and the rate exclude the
+// client's own pauses and long batches (see PauseMeter), so those do not lower the limit.
 //
 // A congested client cannot tell the queue of other clients from a slower network. So all of them drain the queue at
 // the same instants of the wall clock, and take the latency that remains as normal.
@@ -44,14 +44,14 @@ class RequestWindow {
       next_start_time_ = std::min(now + ((drain_end_time_ - drain_start_time_) / kDrainRequestCount), drain_end_time_);
   }
 
-  // `paused_time` is the part of the latency in which the client did not run.
+  // `paused_time` is the part of the latency that pauses of the client may have caused.
   void AddSample(RequestKind kind, size_t cost, TimePoint send_time, TimePoint now, Duration paused_time);
   void RecordCompletion() { ++completion_count_; }
   // Call after each batch of the client's thread, with its wall time.
   void RecordBusyTime(Duration busy_time, TimePoint now);
 
-  // Recomputes the limit from the samples of the last `elapsed` running time.
-  void UpdateLimit(Duration elapsed, bool has_queue);
+  // Recomputes the limit from the samples of the last `elapsed` time, which includes `paused_time`.
+  void UpdateLimit(Duration elapsed, Duration paused_time, bool has_queue);
 
  private:
   static constexpr int kDrainRequestCount = 8;
@@ -75,7 +75,7 @@ class RequestWindow {
     double queueing_delay = 0;  // See `queueing_delay_`.
   };
 
-  Measurement TakeMeasurement(Duration elapsed, bool has_queue);
+  Measurement TakeMeasurement(Duration running_time, bool has_queue);
 
   const ClientCoreOptions& options_;
   std::array<KindState, 2> kinds_;
