@@ -590,15 +590,18 @@ class DataServiceImpl final : public DataService, private GroupHost {
     recovery_pacer_.CountPulledBytes(payloads.chunk.size());
     const auto message = std::make_shared<Message>(RefillReply{std::move(page), std::move(payloads)});
     const CatchUpReply& reply = std::get<RefillReply>(*message).page;
-    // A rebuild compares the page with this node's own records.
-    const ScanQuery query{.after_index = reply.after_index, .limit = context_.options.catch_up_page_records};
     ++prefetching_page_count_;
-    context_.store.PrefetchScan(reply.header.group, query, [this, sender, message, &reply] {
+    const auto prefetch_page = [this, sender, message, &reply] {
       context_.store.PrefetchForInstall(reply.header.group, reply.records, [this, sender, message, &reply] {
         --prefetching_page_count_;
         HandleGroupMessage(sender, reply.header, *message);
       });
-    });
+    };
+    // A rebuild, and a member that may have diverged, compare the page with their own records.
+    if (const Group* group = groups_.Find(reply.header.group); group != nullptr && IsRebuilding(group->replica().log))
+      return PrefetchUnlistedRecords(context_, {message, &reply}, reply.after_index, prefetch_page);
+    const ScanQuery query{.after_index = reply.after_index, .limit = context_.options.catch_up_page_records};
+    context_.store.PrefetchScan(reply.header.group, query, prefetch_page);
   }
 
   void HandleGroupMessage(PeerId sender, const GroupHeader& header, Message& message) {
