@@ -318,6 +318,10 @@ json DescribeCluster(const ClusterView& view) {
   result["witness_count"] = view.log.GetState().witnesses.nodes.size();
   result["missing_witnesses"] =
       view.log.LacksQuorum() ? view.log.GetCertifier().ListMissingWitnesses() : std::vector<NodeId>();
+  if (!map.HasVersion(ClusterVersion::kUpgradedClients)) {  // `trust-disks` of release 34df209 requires both.
+    result["held_group_count"] = 0;
+    result["unreported_nodes"] = json::array();
+  }
   json& awaited = result["awaited_nodes"] = json::array();
   for (const auto& [node, groups] : view.waiting_groups.ListGroupsByAwaitedNode()) {
     awaited.push_back({{"node", node}, {"groups", groups}});
