@@ -180,7 +180,10 @@ TimePoint Takeover::Poll(Incarnation primary_incarnation, bool is_catching_up) {
   }
   is_offer_overdue_ = true;
   request_time_ = replica_.now() + options.resend_interval;
-  if (is_primary_waiting_ && GetBallotOwner(row, replica_.promised_term()) != row.primary) HandleRefusedAppend();
+  // A voter change may have left the row with two voters since the promise.
+  const bool has_owner = AllowsTakeover(row) || KASKADE_PLANTED_BUG("ballot_owner_of_two_voters");
+  if (is_primary_waiting_ && has_owner && GetBallotOwner(row, replica_.promised_term()) != row.primary)
+    HandleRefusedAppend();
   return request_time_;
 }
 
