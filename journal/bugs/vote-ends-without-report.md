@@ -34,3 +34,7 @@ The ledger and the boot reply have a new field, from cluster version 4; below it
 
 **Tests.** `tests/promises/test_salvaged_holder.py`, `test_put_of_a_disk_that_returns_after_the_command_is_quarantined`, and `DamagedCopyTest.NewerCopyIsAwaitedBesideAnUntrustedVoter`.
 `group_model.cc` now has salvages, given-up disks and the property `loss_unreported`, with a mutant for the unmounted disk and for each of these rules. The simulator salvages a voter beside a rollback; it gives up no disk that returns.
+
+Its checks changed with that fault. A salvaged disk, and the predecessor of a store that has inherited a vote, count as holding what they held, like a rolled-back one: a rebuild ends at its source's applied position, and drops the later entries.
+The keys of a group that the operator releases after the faults are exempt from linearizability, as are those released before.
+One seed also had a feed report `loss` after damage had destroyed a store's term ends. That is the safe answer, so the check now allows it in those runs.

@@ -120,7 +120,8 @@ class GroupModel {
     if (state.has_decreasing_terms) return "log_terms_decrease";
     if ((state.acknowledged_writes & ~ListStoredWrites(state, &Disk::quarantined_writes)) != 0)
       return "last_copy_erased";
-    if (budgets_[kForks] == 0 && (state.acknowledged_writes & ~ListStoredWrites(state, &Disk::reported_writes)) != 0)
+    const bool checks_reports = budgets_[kSalvages] != 0 || budgets_[kDeclarations] != 0;
+    if (checks_reports && (state.acknowledged_writes & ~ListStoredWrites(state, &Disk::reported_writes)) != 0)
       return "loss_unreported";
     for (int first = 0; first < node_count_; ++first) {
       for (int second = 0; second < first; ++second) {

@@ -29,8 +29,9 @@ struct Cluster {
   GroupId DrawLeaf(GroupId group) const;
   // Returns what `member` holds durably of `group`, or held when it was destroyed. Returns null if it holds nothing.
   const MemoryGroup* FindDurableGroup(Member member, GroupId group) const;
-  // Returns what `member` held of `group` before the rollback of `rolled_back_disk`, or null.
+  // Returns what `member` held of `group` as `rolled_back_disk` or `salvaged_disk`, or null.
   const MemoryGroup* FindRolledBackGroup(Member member, GroupId group) const {
+    if (salvaged_disk && salvaged_disk->first == member) return FindCopy(salvaged_disk->second, group);
     return rolled_back_disk && rolled_back_disk->first == member ? FindCopy(rolled_back_disk->second, group) : nullptr;
   }
   bool IsKeyInLostGroup(const std::string& key) const { return lost_groups.contains(GetMap().GetGroupOfKey(key)); }
@@ -63,6 +64,10 @@ struct Cluster {
   std::map<Member, MemoryImage> destroyed_disks;
   // What one member held before a rollback that the monitors may miss. No disk is damaged after it.
   std::optional<std::pair<Member, MemoryImage>> rolled_back_disk;
+  bool has_lost_term_ends = false;  // By damage. That store can prove no older cursor of a feed.
+  // The store that was salvaged beside that one, as it was then. Its rebuild drops the entries that are not yet
+  // applied.
+  std::optional<std::pair<Member, MemoryImage>> salvaged_disk;
   // The groups in this and the following members are leaves of the map. Children inherit their parent's entries.
   std::multiset<std::pair<GroupId, LogIndex>> corrupted_versions;
   // By key, the puts that may have lost every copy of their payload before they were committed.

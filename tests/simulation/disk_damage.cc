@@ -4,6 +4,7 @@
 
 #include "base/store_id.h"
 #include "simulation/describe.h"
+#include "store/group_mark.h"
 #include "store/reserved_groups.h"
 
 namespace kaskade::simulation {
@@ -142,6 +143,8 @@ bool DiskDamage::DamageGroups(NodeProcess& node) {
       if (random.DrawFlag(0.5)) group.EraseObject(key);
     }
   }
+  cluster_.has_lost_term_ends =
+      node.GetImage().groups.contains(kTermEndsKind.area) && !image.groups.contains(kTermEndsKind.area);
   image.groups[kLossMarkGroup] = {};
   ++image.identity.boot_count;
   node.ReplaceDisk(std::move(image));
@@ -172,6 +175,8 @@ NodeProcess* DiskDamage::SalvageBesideRollback(GroupId group, NodeId rolled_back
   if (random.DrawFlag(0.5)) {
     cluster_.destroyed_disks.emplace(voter, node.GetImage());
     image.identity.store_id = MakeRenewedStoreId(image.identity.store_id, random.DrawBits());
+  } else {
+    cluster_.salvaged_disk.emplace(voter, node.GetImage());
   }
   node.ReplaceDisk(std::move(image));
   return &node;

@@ -140,8 +140,8 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
           unmounted_disks_->UnmountBesideRollback(group, id);
         } else if (NodeProcess* salvaged = damage_.SalvageBesideRollback(group, id)) {
           KillUntil(*salvaged, false, end_time);
-          RestartStoppedGroupsPeriodically();
         }
+        RestartStoppedGroupsPeriodically();
       }
       return KillUntil(node, false, end_time);
     case FaultKind::kDamageGroups:

@@ -42,7 +42,8 @@ class FaultInjector {
   void RestartBeforeReplies(NodeProcess& node, TimePoint end_time);
   void DestroyVoters(GroupId group, TimePoint end_time);
   void DeclareLostPeriodically(std::vector<Member> lost);
-  // Rule X: if the monitors detect the rollback beside a salvage, a group may be left with one intact voter.
+  // Rule X: if the monitors detect the rollback beside a salvage or an unmounted disk, a group may be left with one
+  // intact voter.
   void RestartStoppedGroupsPeriodically();
   // Rule O: once the faults have ended, the operator gives up each destroyed store that a primary waits for, and
   // releases the groups that wait for a damaged copy.

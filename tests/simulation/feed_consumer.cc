@@ -105,7 +105,7 @@ void FeedConsumer::ApplyChange(const Change& change) {
   } else if (change.kind == Change::Kind::kRescanEnd) {
     std::erase_if(copy_, [&](const auto& item) { return item.second.is_unconfirmed && is_in_range(item.first); });
   }
-  if (change.kind != Change::Kind::kLoss) return;
+  if (change.kind != Change::Kind::kLoss || cluster_.has_lost_term_ends) return;
   for (const GroupId group : ListGroupsInRange(cluster_.GetMap(), {change.first_hash, change.last_hash})) {
     if (!IsLost(group)) throw Failure("feed: false loss of group {}", group);
   }

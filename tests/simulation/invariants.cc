@@ -298,6 +298,9 @@ void Invariants::CheckPayloadCopies(GroupId group, const ObjectRecord& record) c
     count += HoldsPayload(cluster_.FindCopy(image, group), record) ? 1 : 0;
   if (cluster_.rolled_back_disk)
     count += HoldsPayload(cluster_.FindCopy(cluster_.rolled_back_disk->second, group), record) ? 1 : 0;
+  if (const auto& disk = cluster_.salvaged_disk;
+      disk && !HoldsPayload(cluster_.FindCopy(cluster_.nodes[disk->first.node].GetDurableImage(), group), record))
+    count += HoldsPayload(cluster_.FindCopy(disk->second, group), record) ? 1 : 0;
   if (count == 0 || count + CountCorruptedCopies(group, record) < 2) {
     throw Failure("payload copies: committed {} of G{} is durable on {} disks", Describe(record), group, count);
   }

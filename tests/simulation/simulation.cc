@@ -94,13 +94,12 @@ class Simulation {
     // The cluster must become clean while it is idle, since requests could hide a lost wake-up.
     const auto find_unclean_state = [this] { return FindUncleanState(cluster_, invariants_); };
     // The operator may confirm the loss of a group only during this wait.
-    bool has_late_loss = false;
+    const auto has_late_loss = [&] { return cluster_.lost_groups.size() > lost_group_count; };
     WaitUntil("not clean", [&] {
       const Problem problem = find_unclean_state();
-      has_late_loss = problem && cluster_.lost_groups.size() > lost_group_count && HasUnreadableLostKey();
-      return has_late_loss ? Problem() : problem;
+      return problem && has_late_loss() && HasUnreadableLostKey() ? Problem() : problem;
     });
-    if (has_late_loss) {
+    if (has_late_loss()) {
       OverwriteLostKeys(verifier);
       WaitUntil("not clean", find_unclean_state);
     }
