@@ -1,5 +1,7 @@
 # Client: one admission policy, with leases and lanes
 
+[one-load-controller.md](one-load-controller.md) has since removed the pacing of the backlog, and changed the order of the queue.
+
 ## The problem
 
 The client of [overload.md](overload.md) had three limiters: a window with its queue, 50 repeated messages a second during congestion, and a token bucket for hedges. Each was

@@ -1,5 +1,7 @@
 # A client without CPU time sheds load
 
+[one-load-controller.md](one-load-controller.md) has since replaced this rule.
+
 ## The problem
 
 In [where-time-goes.md](where-time-goes.md), one generator on a machine that lost half its cores completed 46% of its rate, kept a queue of 25 s, and failed 453,357 requests by timeout.
