@@ -45,6 +45,9 @@ def test_drain_moves_only_what_fits_and_ends_after_deletes(start_cluster):
     with BulkClient(cluster) as client:
         assert set(run_requests(lambda key: client.put_object(key, clip), keys, thread_count=4)) == {OK}
         wait_until(lambda: sum_target_bytes(cluster) >= 3 * len(keys) * len(clip), "every object is counted")
+        # The puts themselves may have taken a node past the limit of the moves.
+        limits = {node: max(0.9 * status["capacity_bytes"], status["target_bytes"])
+                  for node, status in cluster.get_nodes().items()}
         cluster.apply_fault("kill", "node:4")
         cluster.wait_for_node(4, up=False)
         cluster.run("drain", "node:4")
@@ -52,7 +55,7 @@ def test_drain_moves_only_what_fits_and_ends_after_deletes(start_cluster):
         assert "cannot move a copy" in cluster.run("status").stdout.decode()
         nodes = cluster.get_nodes()
         assert nodes[4]["target_count"] > 0
-        assert all(node["target_bytes"] <= 0.9 * node["capacity_bytes"] for node in nodes.values()), nodes
+        assert all(status["target_bytes"] <= limits[node] for node, status in nodes.items()), (nodes, limits)
         assert set(run_requests(client.delete_object, keys[::2])) == {OK}
     cluster.wait_until_clean()
     cluster.run("safe-to-destroy", "node:4")
