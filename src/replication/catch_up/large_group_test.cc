@@ -99,6 +99,20 @@ TEST_F(LargeGroupTest, LogOnlySuccessorHandsItsTermOverWithoutMonitors) {
   EXPECT_EQ(cluster_.Read(1, "key0"), "value");
 }
 
+// A former stand-in that has become a target can be promoted together with the next stand-in.
+TEST_F(LargeGroupTest, PrimaryPurgesNothingBesideTwoLogOnlyVoters) {
+  const auto get_horizon = [&] { return cluster_.GetStore(0).GetImage().FindGroup(0)->snapshot.purge_horizon; };
+  cluster_.SetEditor([](Message& message) {
+    if (auto* reply = std::get_if<AppendReply>(&message)) reply->missing_count |= AppendReply::kLogOnlyFlag;
+  });
+  PutKeys("key", 10);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(get_horizon(), 0);
+  cluster_.SetEditor({});
+  cluster_.RunFor(5s);
+  EXPECT_GT(get_horizon(), 0);
+}
+
 class LaggingVoterTest : public LargeGroupTest {
  protected:
   LaggingVoterTest() {

@@ -210,16 +210,16 @@ void Replicator::Sweep() {
 LogIndex Replicator::ComputePurgeLimit(const Progress* ignored_member) const {
   if (!replica_.pending_voters().empty()) return 0;
   LogIndex limit = replica_.log.durable_commit_index();
+  bool has_whole_voter = false;
   for (const Progress& progress : members_) {
     const bool is_voter = Contains(replica_.row().voters, progress.member);
-    // The second whole copy is then a past member, which must not have to give up its position when it returns.
-    const bool may_be_log_only = progress.log_only_index != 0 || !progress.has_replied;
-    if (may_be_log_only && is_voter && replica_.row().voters.size() < kReplicaCount) return 0;
+    has_whole_voter |= is_voter && progress.has_replied && progress.log_only_index == 0;
     // A learner without space may never catch up, and a rebuild frees more of it than the tombstones would.
     if (&progress != ignored_member && (is_voter || (progress.live && !IsStuck(progress))))
       limit = std::min(limit, progress.durable_commit_index);
   }
-  return limit;
+  // The second whole copy may then be a past member, which must not have to give up its position when it returns.
+  return has_whole_voter ? limit : 0;
 }
 
 void Replicator::AdvanceCommitIndex() {
