@@ -26,3 +26,10 @@ At its restart the late node is reachable, and offers its states. They descend f
 It could prefer F only with proof that F is certified. Three of the five witnesses answered, which is no proof, and a node's statement of F can arrive at any later time. A monitor that waited for either would also wait after a plain restore of etcd, where such a proposal is worthless.
 
 The check follows only the first history that is certified after a restore, so it reports the return to the abandoned one. It is unchanged, and this seed's schedule is the only one known to reach it. The simulator has therefore not shown that the quarantine keeps the writes of F.
+
+### A second schedule of that kind
+
+Seed 1003074865 has since stopped failing, but only because the schedules have changed. One of 100,000 later seeds, 25155431144 at that time, reached the same check in another way.
+The restored site had certified eight epochs. The only monitor then restarted during an outage of etcd, so its first read failed, and it adopted the abandoned history that the late node offered.
+The check stops there, so the run does not show whether the monitor would have published that state. By reading it cannot confirm it, since the other witnesses hold the new history, and the map then waits for `rebuild-map` or a restart of the monitor.
+A monitor could let its first successful read of etcd replace a state that it has not confirmed. That changes rule E4, and was not tried.

@@ -52,7 +52,13 @@ bool DiskDamage::CanLoseDisk(const NodeProcess& node) const {
   for (const GroupId group : map.groups.GetIds()) {
     if (cluster_.lost_groups.contains(group)) return false;
     for (const Member voter : map.groups[group].voters) {
-      if (voter.node != node.GetNodeId() && !cluster_.IsIntact(voter)) return false;
+      if (voter.node == node.GetNodeId()) continue;
+      if (!cluster_.IsIntact(voter)) return false;
+      // A renewed store has recovered from its loss only once it has caught up.
+      const MemoryGroup* copy = cluster_.FindDurableGroup(voter, group);
+      if (invariants_.HasInheritedVote(voter) && (!HoldsEntry(copy, invariants_.GetLog(group).GetLastPosition()) ||
+                                                  copy->snapshot.lineage != map.groups[group].lineage))
+        return false;
     }
     // The checks of payloads below imply this, except in a group without any.
     const auto is_other_whole_copy = [&](Member voter) {

@@ -20,6 +20,7 @@ class Invariants final : public StoreObserver {
 
   // Of a leaf of the map. It stops growing once the group is lost.
   const CommittedLog& GetLog(GroupId group) const { return logs_[group]; }
+  bool HasInheritedVote(Member voter) const { return inheriting_voters_.contains(voter); }
   // Notes that somebody was told that the entry at `position` is committed. It must be on 2 voters now, and
   // CheckClaims verifies that it stayed.
   void ClaimCommitted(GroupId group, LogPosition position, const char* claimant);
