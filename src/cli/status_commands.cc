@@ -178,13 +178,12 @@ std::string FormatRisks(const json& status) {
 // The monitor counts a group as unavailable until its new primary reports, and nodes postpone their reports during a
 // failover. It counts a group as clean by reports from before the latest writes. So a reply to `request` for which
 // `needs_confirmation` holds is confirmed with new reports.
-Result<json> FetchConfirmedReply(const AdminSession& session, json request,
+Result<json> FetchConfirmedReply(const AdminSession& session, const json& request,
                                  const std::function<bool(const json&)>& needs_confirmation) {
   Result<json> reply = session.CallMonitor(request);
   if (!reply.ok() || !needs_confirmation(*reply) || !reply->value("is_map_store_ok", false)) return reply;
   // The reply is shown even if some nodes do not report.
   std::ignore = session.client.WaitForHealth([](const ClusterHealth&) { return true; }, kReportTimeout);
-  request["confirmed_epoch"] = reply->at("epoch");
   return session.CallMonitor(request);
 }
 

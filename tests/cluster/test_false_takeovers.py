@@ -40,6 +40,8 @@ def test_operator_drains_splits_and_restarts(noisy_cluster):
     cluster.run("drain", "node:0")
     cluster.wait_until_clean()
     wait_until(lambda: cluster.run("safe-to-destroy", "node:0", check=False).returncode == 0, "node 0 is empty")
+    cluster.run("split", *range(3100, 3200))
+    cluster.wait_until_clean()
     for action in ("stop", "kill"):
         cluster.run("ok-to-stop", "rack:1")
         cluster.apply_fault(action, "rack:1")

@@ -134,5 +134,15 @@ TEST_F(FalseTakeoverTest, SlowWinnerIsReplacedInTheEpochOfItsMark) {
   EXPECT_NE(GetRow(kLastGroup).primary, winner);
 }
 
+TEST_F(FalseTakeoverTest, WinnerLeadsTheChildrenOfASplit) {
+  ASSERT_EQ(cluster_.CallMonitor({{"command", "finish-upgrade"}}).code, StatusCode::kOk);
+  const Member winner = WinAllBallots();
+  const AdminReply reply = cluster_.CallMonitorOnce({{"command", "split"}, {"group_ids", {kLastGroup}}}, 200ms);
+  ASSERT_EQ(reply.code, StatusCode::kOk) << reply.json;
+  const std::vector<GroupId> children = cluster_.map.groups.ListLeaves(kLastGroup);
+  ASSERT_EQ(children.size(), 2);
+  for (const GroupId child : children) EXPECT_EQ(GetRow(child).primary, winner);
+}
+
 }  // namespace
 }  // namespace kaskade

@@ -12,9 +12,16 @@ Status CheckReadyForSplit(const EpochBuilder& builder, const ReportTable& report
                        voter.node);
     }
   }
-  if (reports.GetGroupState(group) == GroupState::kClean && !reports.GetBallotAge(group)) return {};
+  if (reports.GetPresumedState(group) == GroupState::kClean) return {};
   return MakeError(StatusCode::kUnavailable, "group {} is not split until it is clean; see `kaskade explain {}`", group,
                    group);
+}
+
+void SplitGroup(EpochBuilder& builder, const ReportTable& reports, GroupId group) {
+  const Member primary = reports.GetActingPrimary(group);
+  if (builder.GetRow(group).term != Term(builder.GetEpoch()) && builder.IsLive(primary))
+    builder.StartTerm(group, primary);
+  builder.SplitGroup(group);
 }
 
 Status SplitGroups(EpochBuilder& builder, const ReportTable& reports, const std::vector<uint64_t>& groups,
@@ -33,7 +40,7 @@ Status SplitGroups(EpochBuilder& builder, const ReportTable& reports, const std:
     }
     if (!is_forced) KASKADE_RETURN_IF_ERROR(CheckReadyForSplit(builder, reports, *group));
     KASKADE_RETURN_IF_ERROR(space.ReserveSpace(*group));
-    builder.SplitGroup(*group);
+    SplitGroup(builder, reports, *group);
   }
   return {};
 }

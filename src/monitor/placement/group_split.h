@@ -10,8 +10,11 @@
 
 namespace kaskade {
 
-// Fails unless `group` is clean, has no ballot and has no voter with a full disk. Safety does not depend on that.
+// Fails unless `group` is clean and has no voter with a full disk. Safety does not depend on that.
 Status CheckReadyForSplit(const EpochBuilder& builder, const ReportTable& reports, GroupId group);
+
+// The winner of a ballot stays the primary of the children.
+void SplitGroup(EpochBuilder& builder, const ReportTable& reports, GroupId group);
 
 // The operator's command. It skips retired groups, so it may be repeated. With `is_forced` the groups need not be
 // ready. After an error the builder must be discarded.

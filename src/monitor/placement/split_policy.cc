@@ -91,7 +91,7 @@ bool SplitPolicy::RequestSplit(EpochBuilder& builder, GroupId group, std::vector
     return true;
   }
   if (!space.ReserveSpace(group).ok()) return false;
-  builder.SplitGroup(group);
+  SplitGroup(builder, reports_, group);
   ++epoch_split_count_;
   const auto object_count = static_cast<int64_t>(std::min(usage->object_count, 100 * options_.max_group_object_count));
   for (const Member voter : voters) {
