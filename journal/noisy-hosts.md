@@ -80,3 +80,5 @@ of all (a write p99 of 37 ms against 51 to 67 in five others), but it is one run
 Both targets are missed on those machines. I chose the stall over the count.
 
 **Not built:** making a takeover cheaper for the map. Ratifying every 10 s instead of at every policy tick would cut the epochs twentyfold, but delays voter changes and splits, which need ballot 0.
+
+**Since built:** [a cheaper takeover](false-takeovers.md), which also has the later attempts on groups with two voters.

@@ -9,6 +9,10 @@
 namespace kaskade {
 namespace {
 
+// A voter asks the monitors for a term after this many. With both other voters paused, that term would not serve
+// either.
+constexpr int kOfferRepetitionCount = 5;
+
 bool MayStartTakeover(const Replica& replica) {
   const NodeContext& context = replica.context;
   return context.options.starts_takeovers && context.map.settings.serial_steps == 0 && AllowsTakeover(replica.row());
@@ -191,7 +195,7 @@ TimePoint Takeover::Poll(Incarnation primary_incarnation, bool is_catching_up) {
 bool Takeover::MayAwaitBallot() const {
   const GroupRow& row = replica_.row();
   return has_offered_ && AllowsTakeover(row) &&
-         replica_.now() < promise_time_ + 2 * replica_.options().resend_interval &&
+         replica_.now() < promise_time_ + kOfferRepetitionCount * replica_.options().resend_interval &&
          IsEligibleForBallot(replica_, GetBallotOwner(row, replica_.promised_term()));
 }
 

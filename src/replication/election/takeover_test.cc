@@ -120,7 +120,7 @@ TEST_F(TakeoverTest, PausedSuccessorCostsNoEpochAndOneTimeout) {
   cluster_.SendRequest(0, cluster_.MakePut("key", "value"));
   cluster_.RunFor(GroupOptions().takeover_timeout + 20ms);
   EXPECT_EQ(cluster_.Read(0, "key"), "value");
-  cluster_.RunFor(1s);
+  cluster_.RunFor(2s);
   EXPECT_THAT(cluster_.GetTermRequests(), IsEmpty());
 }
 
@@ -128,7 +128,7 @@ TEST_F(TakeoverTest, VoterAsksForATermIfNoOfferIsAnswered) {
   cluster_.Isolate(0);
   cluster_.Isolate(1);
   MakeOffer();
-  cluster_.RunFor(2 * GroupOptions().resend_interval);
+  cluster_.RunFor(5 * GroupOptions().resend_interval);
   EXPECT_THAT(cluster_.GetTermRequests(), IsEmpty());
   cluster_.RunFor(GroupOptions().resend_interval);
   EXPECT_THAT(cluster_.GetTermRequests(), ElementsAre(Field(&TermRequest::primary, 0)));
