@@ -22,7 +22,8 @@ Nobody replaces a primary that runs, so it offers to the other voter if the firs
 | Continue a catch-up from its old source | That is often the node that has failed, and it may have been rebuilt from another history since |
 | New members join the log and backfill | They would lose the single pass over records and payloads |
 
-**Cost.** Two optional fields, in appends and their replies, and one position in each page, from cluster version 4.
+**Cost.** Two optional fields, in appends and their replies, and one position in each page, from cluster version 4. They have no bytes unless a member is log-only; the cost of testing for them was not timed.
+In single runs of the testers' scripts, the stalls fell to 0.07 s for the primary in a stand-in's rack, 0.36 s for the lagging successor with a pause of 0.3 s, and at most 0.02 s in the other three. The new member voted after 15 s instead of never.
 
 **What remains.** A restart of the new member itself, and a split, still start its copy again. A voter that has restarted since the primary's failure has forgotten that primary's commit index, and the stand-in then waits for its backfill.
 
