@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/instrumentation.h"
+#include "map/domain_rule.h"
 #include "wire/message_validation.h"
 
 namespace kaskade {
@@ -37,7 +38,13 @@ TargetSet PayloadEvictor::ListHolders(GroupId group_id) const {
   TargetSet nodes = group->replica().ListOtherLiveNodes(row.voters);
   nodes.erase(std::ranges::remove_if(nodes, [&](NodeId node) { return !Contains(row.targets, node); }).begin(),
               nodes.end());
-  return Contains(row.targets, context_.self.node) && nodes.size() == kQuorumSize ? nodes : TargetSet();
+  if (!Contains(row.targets, context_.self.node) || nodes.size() != kQuorumSize) return {};
+  // With fewer than 3 racks, this copy may be the only one outside the rack or the host of the others.
+  const DomainCounts shared = CountInDomains(context_.map, nodes, nodes.front());
+  const DomainCounts own = CountInDomains(context_.map, nodes, context_.self.node);
+  const bool is_only_outside =
+      (shared.rack == kQuorumSize && own.rack == 0) || (shared.host == kQuorumSize && own.host == 0);
+  return is_only_outside ? TargetSet() : nodes;
 }
 
 void PayloadEvictor::Sweep() {
@@ -69,7 +76,7 @@ void PayloadEvictor::SkipGroup() {
 void PayloadEvictor::LoadPage(GroupId group) {
   is_loading_ = true;
   Store& store = context_.store;
-  const ScanQuery query{.after_index = cursors_[group], .limit = context_.options.recovery_batch_objects};
+  const ScanQuery query{.after_index = cursors_[group].index, .limit = context_.options.recovery_batch_objects};
   store.PrefetchScan(group, query, [this, &store, group, query] {
     const auto page =
         std::make_shared<std::vector<ObjectRecord>>(store.ScanByIndex(group, query.after_index, query.limit));
@@ -82,6 +89,8 @@ void PayloadEvictor::LoadPage(GroupId group) {
 
 void PayloadEvictor::StartBatch(GroupId group, const std::vector<ObjectRecord>& page) {
   const TargetSet holders = ListHolders(group);
+  Cursor& cursor = cursors_[group];
+  if (page.empty()) cursor = {.index = cursor.retry_index.value_or(cursor.index)};
   if (holders.empty() || page.empty()) return SkipGroup();
   Batch batch{.request = {++context_.last_tag, group, RemoveBallot(groups_.Find(group)->row().version)},
               .awaited_nodes = holders};
@@ -100,7 +109,7 @@ void PayloadEvictor::StartBatch(GroupId group, const std::vector<ObjectRecord>& 
     bytes += record.size;
   }
   if (objects.empty()) {
-    cursors_[group] = batch.end_index;
+    cursor.index = batch.end_index;
     return;
   }
   batch.holder_counts.resize(objects.size());
@@ -129,12 +138,17 @@ void PayloadEvictor::EvictBatch() {
   if (!is_row_current) return SkipGroup();
   size_t required_count = kQuorumSize;
   if (KASKADE_PLANTED_BUG("evict_beside_one_holder")) required_count = 1;
+  Cursor& cursor = cursors_[group];
   uint64_t bytes = 0;
   for (size_t index = 0; index < batch_->holder_counts.size(); ++index) {
     const ObjectReference& object = batch_->request.objects[index];
-    if (batch_->holder_counts[index] < required_count || !HoldsPayload(store, group, object)) continue;
+    if (!HoldsPayload(store, group, object)) continue;
     const ObjectRecord record = store.Lookup(group, object.key).value().record;
-    if (record.blob && context_.quarantine.NeedsPayload(group, record.blob)) continue;
+    if (batch_->holder_counts[index] < required_count ||
+        (record.blob && context_.quarantine.NeedsPayload(group, record.blob))) {
+      cursor.retry_index = cursor.retry_index.value_or(object.position.index - 1);
+      continue;
+    }
     KASKADE_COVER("evictor: evict a payload");
     store.EvictPayload(group, object.key);
     bytes += record.size;
@@ -145,7 +159,7 @@ void PayloadEvictor::EvictBatch() {
   // One large blob frees much more than that rate, but no later than a small one.
   limiter_.ChargeCost(context_.clock.now, std::chrono::duration_cast<Duration>(context_.options.sweep_interval *
                                                                                std::min(sweep_count, 2.0)));
-  cursors_[group] = batch_->end_index;
+  cursor.index = batch_->end_index;
   batch_.reset();
 }
 

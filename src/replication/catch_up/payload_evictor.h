@@ -34,6 +34,11 @@ class PayloadEvictor {
     TimePoint deadline;
   };
 
+  struct Cursor {
+    LogIndex index = 0;
+    std::optional<LogIndex> retry_index;  // Precedes the first payload that this pass had to keep.
+  };
+
   bool NeedsSpace() const;
   // Returns the two other targets, or none unless this copy of `group` may evict payloads now.
   TargetSet ListHolders(GroupId group) const;
@@ -46,8 +51,8 @@ class PayloadEvictor {
 
   NodeContext& context_;
   GroupTable& groups_;
-  std::deque<GroupId> pending_groups_;   // The first is that of `batch_` and of the page that is loading.
-  std::map<GroupId, LogIndex> cursors_;  // Until the store has space again.
+  std::deque<GroupId> pending_groups_;  // The first is that of `batch_` and of the page that is loading.
+  std::map<GroupId, Cursor> cursors_;   // Until the store has space again.
   std::optional<Batch> batch_;
   bool is_loading_ = false;
   RateLimiter limiter_{Duration()};

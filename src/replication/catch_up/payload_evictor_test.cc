@@ -99,6 +99,37 @@ TEST_F(EvictionTest, DamagedCopyIsNotConfirmed) {
   EXPECT_TRUE(IsMissing(1));
 }
 
+TEST_F(EvictionTest, UnconfirmedPayloadIsEvictedOnceBothTargetsHoldIt) {
+  cluster_.SetFilter(IsOfType<RecoveryRequest>);
+  ASSERT_TRUE(cluster_.GetStore(1).CorruptPayload(0, "old"));
+  Exhaust(2);
+  cluster_.RunFor(3s);
+  ASSERT_FALSE(IsMissing(2));
+  cluster_.SetFilter({});
+  cluster_.RunFor(20s);
+  EXPECT_FALSE(IsMissing(1));
+  EXPECT_TRUE(IsMissing(2));
+}
+
+TEST_F(EvictionTest, OnlyCopyOutsideARackOrAHostIsKept) {
+  const auto set_domains = [&](const std::string& racks, const std::string& hosts) {
+    cluster_.CommitEpoch([&](ClusterMap& map) {
+      for (NodeId node = 0; node < kReplicaCount; ++node) {
+        map.nodes[node].rack = racks.substr(node, 1);
+        map.nodes[node].host = hosts.substr(node, 1);
+      }
+    });
+    Exhaust(2);
+    cluster_.RunFor(3s);
+  };
+  set_domains("aab", "xyz");
+  EXPECT_FALSE(IsMissing(2));
+  set_domains("aaa", "xxz");
+  EXPECT_FALSE(IsMissing(2));
+  set_domains("abb", "xyy");
+  EXPECT_TRUE(IsMissing(2));
+}
+
 TEST_F(EvictionTest, UnsyncedCopyIsNotConfirmed) {
   cluster_.PauseSyncs(1, 1min);
   Put(cluster_, "old", value_);
