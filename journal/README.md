@@ -198,5 +198,6 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Probes, controls and slow links](probes.md)
 - [Separate machines: what broke](scale.md)
 - [Where the time goes at full size](where-time-goes.md)
+- [The main job on 1,200 nodes, against release 0.3.0](full-size-runs.md)
 - [What the fixes of the `bug-` files cost in speed](cost-of-correctness-fixes.md)
 - [Final measurements: beside release 0.2.0 and other systems](final-measurements.md)

@@ -58,3 +58,29 @@ They used commit c548d7e on a machine whose host withheld 60 to 1,154 CPU-second
 
 One of 20,000 seeds, 8076 on commit bc71e4b, ended with a voter change that never started. Its scenario has an `echo_timeout` of 345 ms, so an idle node counts as monitored for only a third of each second between its heartbeats. The sweeps, two a second, stayed in the other
 two thirds for 50 s. The default of 2.5 s has no such gap. The scenario is unchanged; a node now sends its idle heartbeats at least 2.5 times in each `echo_timeout`.
+
+## How much is the one machine's own limit
+
+`scripts/measure_bystander.py` runs an independent cluster of 3 nodes on the same cores. No fault reaches it, so its longest write in a fault's window is what the machine adds; it is 22 to 31 ms when nothing happens.
+Three runs each on an otherwise idle machine, in ms. The first five rows are of commit b03c0f3c. The others alternate release 0.3.0 with commit 86d18026.
+
+| Fault | Write stall p99 | Bystander | Release 0.3.0 |
+|---|---|---|---|
+| 1,500 nodes beside 4 listings a second: control | 240, 145, 105 | 202, 63, 77 | |
+| A rack returns after its eviction | 342, 166, 214 | 187, 80, 85 | |
+| 2,400 nodes: a rack is killed | 84, 89, 93 | 51, 58, 59 | |
+| It is paused | 238, 199, 222 | 94, 67, 159 | |
+| 1,000 nodes: a rack stops gracefully; the worst of three | 109, 102, 80 | 62, 45, 65 | |
+| 1,000 nodes: a rack is killed | 104, 101, 89 | 92, 55, 47 | 104, 86, 102 |
+| It is paused | 42, 43, 40 | 34, 62, 43 | 96, 45, 47 |
+| 600 nodes: a node hears no peer | 58, 57, 56 | 22, 23, 23 | 72, 59, 57 |
+| Its disk fills | 89, 127, 90 | 22, 26, 22 | 589, 768, 598 |
+
+- **Racks.** A plain write on the same machine takes a third of the stall or more, mostly about half. A takeover needs twice the steps of a write, and each waits for a core, so the machine can explain these rows. It is the product's own work that fills it, though:
+  the slowest writes beside a paused rack of 2,400 nodes start 0.9 to 1.5 s after the pause, when all nodes get its down marks. On [separate machines](full-size-runs.md), a silent rack stalls no longer than a silent node.
+- **1,500 nodes** are saturated without any fault. The return is within twice that control in two of the three runs, and 2.04 times in the third.
+- **A filled disk** is no limit of the machine. It gained with this round's changes, presumably because a put [no longer needs credit](bugs/full-voter-stops-puts.md) from the full voter. On 30 nodes, the slowest groups were those that the node led when its disk filled; they wait for the monitors, since no takeover replaces a primary that answers.
+- **A node that hears no peer** is not either. Its groups wait twice the 75th percentile of writes, as above.
+
+In the same alternating runs, `peak-mix` completed 644, 632 and 690 thousand requests a second against 575, 685 and 686, at 22.2, 21.9 and 20.1 µs of node CPU against 27.5, 20.3 and 20.3. Through S3 it completed 83, 79 and 81 thousand against 81, 77 and 78.
+The p99 of `video-sizes` through S3 overlapped at every size. So the 13% since release 0.2.0 are not won back; nothing was tried for that.

@@ -129,4 +129,4 @@ The monitors are no longer the bottleneck, although standby monitors still claim
 **Questions for many machines.** One machine has no pauses of single cores or whole hosts, and cannot offer the peak.
 
 1. Why do gateways turn a lag of 12 ms into a read p99 of 528 ms? The 24 machines of [the whole job](#the-whole-job) answer that, if each records its own pauses. It was [the allocator](gateway-heap.md).
-2. At 1,200 nodes and 1.08 million requests a second, do the promises on stalls hold, and what is the next bottleneck? That needs 60 machines for the nodes and 30 for the generators, so that none is saturated.
+2. At 1,200 nodes and 1.08 million requests a second, do the promises on stalls hold, and what is the next bottleneck? That needs 60 machines for the nodes and 30 for the generators, so that none is saturated. [Those runs](full-size-runs.md) have a page of their own.
