@@ -7,7 +7,7 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.full_stores import put_past_full_voter, put_until_refused, put_with_every_record
+from cluster.full_stores import put_until_refused, put_with_every_record
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory
@@ -74,7 +74,7 @@ def test_one_failure_beside_a_smaller_disk(start_cluster, role, misses_puts):
     with BulkClient(cluster) as client:
         put = functools.partial(client.put_object, data=PAYLOAD)
         if misses_puts:
-            put_past_full_voter(keys, put)
+            assert not put_until_refused(keys, put)  # FULL_NODE runs throughout, and skips the last records.
         else:
             assert not put_until_refused(keys[:FITTING_PUT_COUNT], put)
             put_with_every_record(cluster, keys[FITTING_PUT_COUNT:FITTING_RECORD_COUNT], put)
