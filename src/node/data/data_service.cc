@@ -66,6 +66,12 @@ std::vector<GroupId> ListBootGroups(const ClusterMap& map, NodeId node, const st
   return group_ids;
 }
 
+// Whether `replica` erases those of its records that a page of a catch-up or backfill does not list.
+bool MayEraseRecords(const Replica& replica) {
+  const LogOnlyState* state = replica.log_only.get();
+  return IsRebuilding(replica.log) || (state != nullptr && state->former_index && state->cursor < *state->former_index);
+}
+
 class DataServiceImpl final : public DataService, private GroupHost {
  public:
   DataServiceImpl(const GroupOptions& options, Member self, Incarnation incarnation, const Clock& clock,
@@ -597,8 +603,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
         HandleGroupMessage(sender, reply.header, *message);
       });
     };
-    // A rebuild, and a member that may have diverged, compare the page with their own records.
-    if (const Group* group = groups_.Find(reply.header.group); group != nullptr && IsRebuilding(group->replica().log))
+    // A rebuild, a backfill, and a member that may have diverged compare the page with their own records.
+    if (const Group* group = groups_.Find(reply.header.group); group != nullptr && MayEraseRecords(group->replica()))
       return PrefetchUnlistedRecords(context_, {message, &reply}, reply.after_index, prefetch_page);
     const ScanQuery query{.after_index = reply.after_index, .limit = context_.options.catch_up_page_records};
     context_.store.PrefetchScan(reply.header.group, query, prefetch_page);
