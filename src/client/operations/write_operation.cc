@@ -215,8 +215,8 @@ void WriteOperation::UpdateHedgeCount() {
   if (is_overdue) context_.health.RecordOverdue(primary, target.send_time);
   if (target.tag != 0) IsDue(context_.health.CheckWaitingWrite(primary, target.send_time, delay));
   context_.health.CheckSuspect(primary, row);
-  const bool has_failed =
-      IsDue(context_.health.GetFailureTime(primary)) || !context_.map_cache.IsReachable(row.primary, row);
+  const bool has_failed = IsDue(context_.health.GetFailureTime(primary)) || target.is_unbooted ||
+                          !context_.map_cache.IsReachable(row.primary, row);
   if (has_failed) context_.health.RequestTakeover(row);
   if (hedge_count_ == kReplicaCount - 1 || !((has_failed && hedge_count_ == 0) || IsDue(hedge_time_))) return;
   if ((is_overdue || has_failed) && TryHedge(start_time_, primary)) {
@@ -299,6 +299,8 @@ void WriteOperation::HandleReply(WriteReply&& reply) {
   }
   if (is_latest) {
     target.tag = 0;
+    // Before its boot a node answers pings, but serves no group and names no epoch or row. Without monitors that lasts.
+    target.is_unbooted = reply.header.code == ReplyCode::kNotServing && reply.header.map_epoch == 0;
     target.next_send_time =
         target.term != GetRow().term ? TimePoint::min() : context_.ComputeRetryTime(target.attempt_count - 1);
   }
