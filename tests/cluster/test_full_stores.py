@@ -95,9 +95,16 @@ def test_replica_that_fills_first_serves_again_after_deletes():
             wait_for_promise(lambda: client.put_object(b"later", PAYLOAD) == OK, "node 2 takes no put")
 
 
-def test_replica_stays_within_its_capacity(start_cluster):
+ADOPTION_MARK = mark_known_issue("a full voter that wins a ballot adopts the log without credit", is_certain=False)
+
+
+@pytest.mark.parametrize("takeover", [pytest.param("true", marks=ADOPTION_MARK), "false"])
+def test_replica_stays_within_its_capacity(start_cluster, takeover):
     capacity_bytes = 10_000_000
     cluster = start_cluster(nodes=3, groups=4)
+    cluster.stop()
+    cluster.config_path.write_text(f"takeover = {takeover}\n" + cluster.config_path.read_text())
+    cluster.start()
     cluster.apply_fault("stop", "node:2")
     cluster.start(capacity_bytes=capacity_bytes)
     with BulkClient(cluster) as client:

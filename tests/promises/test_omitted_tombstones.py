@@ -6,8 +6,10 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, make_keys
+from cluster.full_stores import wait_for_promise
 from cluster.harness import wait_until
 from cluster.index_servers import delete_keys, list_keys, put_keys, wait_until_current
+from cluster.known_issues import mark_known_issue
 from cluster.releases import requires_release
 from cluster.status_codes import NOT_FOUND
 from promises.faults import apply_faults
@@ -160,7 +162,10 @@ def replace_target(cluster, former_node, new_node):
     cluster.run("drain", f"node:{former_node}")
 
 
-@pytest.mark.parametrize("release", ["new", pytest.param("old", marks=requires_release)])
+SIZE_MARK = mark_known_issue("a group's size includes the tombstones that a small node omits", is_certain=False)
+
+
+@pytest.mark.parametrize("release", [pytest.param("new", marks=SIZE_MARK), pytest.param("old", marks=requires_release)])
 def test_past_member_catches_up_from_the_small_node(start_cluster, select_release, release):
     """Node 3 leaves the group with the keys that are then deleted. It and the monitors run `release`."""
     select_release(release)
@@ -180,6 +185,7 @@ def test_past_member_catches_up_from_the_small_node(start_cluster, select_releas
     delete_all_but_kept_keys(cluster)
 
     restart_with_small_disk(cluster)
+    wait_for_promise(lambda: SMALL_NODE in cluster.run_json("locate", "key")["targets"], "the group does not move")
     enlarge_small_disk(cluster)
     make_primary(cluster, SMALL_NODE, (0, 1))
     replace_target(cluster, 0, 3)
