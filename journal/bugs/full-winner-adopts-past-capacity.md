@@ -6,7 +6,7 @@
 
 | Beside other load | Stored bytes, MB |
 |---|---|
-| 184 runs in three series | Over 12.5 in 1, 7 and 9 of 48, 64 and 72; at most 23.2 |
+| 184 runs in three series | Over 12.5 in 1, 9 and 9 of 48, 64 and 72; at most 23.2 |
 | Without eviction, 64 runs (wrong guess: that eviction writes them) | Over 12.5 in 8; at most 17.6 |
 | With `takeover = false`, 120 runs | At most 10.6 |
 
