@@ -20,6 +20,8 @@
 
 **Fix.** The next pass starts at the first payload that this one had to keep. Restarting from the group's first record would read all evicted records every second.
 
-**Cost.** While a holder lacks payloads, the full node asks for them once in each sweep, and the other holder reads them each time.
+**Failed attempt.** That alone repeated the whole pass every second. A further independent model tester saw the only complete holder read 397 MB/s in an idle cluster. A batch that evicts nothing now costs a whole sweep, and ends its group's turn.
 
-**Test.** `EvictionTest.UnconfirmedPayloadIsEvictedOnceBothTargetsHoldIt`.
+**Cost.** While a holder lacks payloads, the other one reads one batch a second in vain: half a reserve, and at most 64 MiB.
+
+**Tests.** `EvictionTest.UnconfirmedPayloadIsEvictedOnceBothTargetsHoldIt` and `UnconfirmedPayloadsAreRequestedOneBatchInEachSweep`.

@@ -155,11 +155,13 @@ void PayloadEvictor::EvictBatch() {
   }
   store.RequestSync();
   groups_.Wake(group);
-  const double sweep_count = static_cast<double>(bytes) / static_cast<double>(GetBytesPerSweep(store));
+  // A holder may have read the whole batch although nothing was evicted.
+  const double sweep_count = bytes == 0 ? 1 : static_cast<double>(bytes) / static_cast<double>(GetBytesPerSweep(store));
   // One large blob frees much more than that rate, but no later than a small one.
   limiter_.ChargeCost(context_.clock.now, std::chrono::duration_cast<Duration>(context_.options.sweep_interval *
                                                                                std::min(sweep_count, 2.0)));
   cursor.index = batch_->end_index;
+  if (bytes == 0) return SkipGroup();
   batch_.reset();
 }
 

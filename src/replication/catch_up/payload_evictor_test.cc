@@ -111,6 +111,22 @@ TEST_F(EvictionTest, UnconfirmedPayloadIsEvictedOnceBothTargetsHoldIt) {
   EXPECT_TRUE(IsMissing(2));
 }
 
+TEST_F(EvictionTest, UnconfirmedPayloadsAreRequestedOneBatchInEachSweep) {
+  for (int index = 0; index < 100; ++index) Put(cluster_, std::to_string(index), value_);
+  cluster_.RunFor(5s);
+  ASSERT_TRUE(cluster_.GetStore(1).CorruptPayload(0, "old"));
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(cluster_.GetStore(1).CorruptPayload(0, std::to_string(index)));
+  size_t batch_count = 0;
+  cluster_.SetFilter([&](NodeId, NodeId receiver, const Message& message) {
+    batch_count += receiver == 0 && std::holds_alternative<EvictionRequest>(message) ? 1 : 0;
+    return std::holds_alternative<RecoveryRequest>(message);
+  });
+  Exhaust(2);
+  cluster_.RunFor(10s);
+  EXPECT_GE(batch_count, 2);
+  EXPECT_LE(batch_count, 11);
+}
+
 TEST_F(EvictionTest, OnlyCopyOutsideARackOrAHostIsKept) {
   const auto set_domains = [&](const std::string& racks, const std::string& hosts) {
     cluster_.CommitEpoch([&](ClusterMap& map) {
