@@ -162,10 +162,10 @@ def replace_target(cluster, former_node, new_node):
     cluster.run("drain", f"node:{former_node}")
 
 
-SIZE_MARK = mark_known_issue("a group's size includes the tombstones that a small node omits", is_certain=False)
-
-
-@pytest.mark.parametrize("release", [pytest.param("new", marks=SIZE_MARK), pytest.param("old", marks=requires_release)])
+@pytest.mark.parametrize("release", [
+    pytest.param("new", marks=mark_known_issue("a group's size includes omitted tombstones", is_certain=False)),
+    pytest.param("old", marks=requires_release),
+])
 def test_past_member_catches_up_from_the_small_node(start_cluster, select_release, release):
     """Node 3 leaves the group with the keys that are then deleted. It and the monitors run `release`."""
     select_release(release)

@@ -41,7 +41,7 @@ class WriteOperation final : public ClientOperation {
     uint64_t tag = 0;  // Of the latest attempt, while a reply to it can be expected.
     bool held = false;
     bool is_unbooted = false;  // Its latest reply came from a process that has not booted.
-    Term term = 0;  // Of the client's row at the latest attempt.
+    Term term = 0;             // Of the client's row at the latest attempt.
     uint32_t attempt_count = 0;
     TimePoint send_time;
     TimePoint next_send_time = TimePoint::min();
