@@ -4,6 +4,8 @@
 
 **Cause**, by reading. Only a primary [relays such reads](former-member-is-no-source.md), and a running download starts no takeover. After a put, which starts one, the get succeeds.
 
-**Open.** No fix has been tried. Relays by all voters could [flood the holder's link](relay-floods-slow-link.md), so the download should ask for the takeover.
+**Fix.** After each round in which a holder has denied the payload, the download pings the primary, and asks for a takeover if that has failed. Relays by all voters could [flood the holder's link](relay-floods-slow-link.md).
 
-**Test.** `tests/promises/test_relay_without_primary.py`, which is expected to fail.
+**Cost.** One ping for each such round.
+
+**Test.** `tests/promises/test_relay_without_primary.py`.

@@ -5,13 +5,13 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.put_latencies import record_put_latencies
 from cluster.test_partial_partitions import PartitionedDeployment, cut_links
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("a voter copies a blob from a holder that is silent", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_voter_copies_blobs_from_the_holder_that_it_reaches(network, has_trigger):
     with PartitionedDeployment() as deployment:
         deployment.start_with_marked_links(network, [("node-0", "node-1")], group_count=12, node_count=3)

@@ -5,17 +5,14 @@ import time
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.clients import NativeClient
 from promises.faults import apply_faults, apply_monitor_faults
 from promises.history import Outcome
 from promises.test_former_members import leave_payloads_on_former_member, put_objects
 
 
-@pytest.mark.parametrize(
-    "has_later_put",
-    [pytest.param(False, marks=mark_known_issue("a running download starts no takeover", is_certain=False)), True],
-)
+@pytest.mark.parametrize("has_later_put", [False, True])
 def test_get_through_a_former_member_outlives_the_monitors_and_the_primary(start_cluster, has_later_put):
     cluster = start_cluster(groups=1)
     with contextlib.closing(NativeClient(cluster.config_path, 15_000)) as client:

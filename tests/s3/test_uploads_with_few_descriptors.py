@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from s3.endpoint import Endpoint, generate_bytes
 
 UPLOAD_COUNT = 200
@@ -29,7 +29,7 @@ def upload_slowly(endpoint, target):
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("a node deletes a running upload for each new one", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_concurrent_uploads_succeed(start_cluster, has_trigger):
     cluster = start_cluster(nodes=3, s3=True)
     for node in range(3 if has_trigger else 0):

@@ -372,6 +372,8 @@ bool DownloadOperation::ChooseSource() {
   for (Piece& piece : pieces_) {
     if (!lacking_nodes_.empty()) piece.lease.reset();
   }
+  // Only a primary relays the reads that a former member must serve, and no write may be waiting to replace it.
+  if (!lacking_nodes_.empty()) context_.health.ProbeNode(GetRow().primary.node, GetRow());
   tried_nodes_.clear();
   next_round_time_ = context_.ComputeRetryTime(++round_count_);
   IsDue(next_round_time_);

@@ -33,6 +33,17 @@ TEST(BlobWriteTest, SilentHolderDelaysTheWriteByLessThanTheSuspicionDelay) {
   EXPECT_TRUE(AwaitAcknowledgement(cluster, GroupOptions().suspicion_delay * 3 / 4));
 }
 
+TEST(BlobWriteTest, CopyLeavesAHolderBehindACutLink) {
+  ScriptedCluster cluster;
+  const WriteRequest request = MakeBlobPut(cluster, {1, 2});
+  StageBlob(cluster, request, {1, 2});
+  // Node 2 confirms only after the primary has started to copy from node 1.
+  cluster.SetExtraDelay([](const Message& message) { return std::holds_alternative<BlobReply>(message) ? 20ms : 0ms; });
+  cluster.SetFilter([](NodeId sender, NodeId receiver, const Message&) { return sender + receiver == 1; });
+  cluster.SendRequest(0, request);
+  EXPECT_TRUE(AwaitAcknowledgement(cluster, 4 * GroupOptions().suspicion_delay));
+}
+
 TEST(BlobWriteTest, HolderThatCrashesAfterConfirmingDoesNotApplyAnOldReleaseAgain) {
   ScriptedCluster cluster({.max_results = 1, .min_result_retention = {}});
   cluster.Crash(2);

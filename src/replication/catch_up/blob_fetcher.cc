@@ -55,7 +55,8 @@ bool BlobFetcher::HasRoom(const BlobSource& source) const {
 void BlobFetcher::HandleReply(PayloadReply&& reply) {
   const auto found = std::find_if(transfers_.begin(), transfers_.end(),
                                   [&](const auto& item) { return item.second.request_tag == reply.header.tag; });
-  if (found == transfers_.end() || reply.header.tag == 0) return;
+  if (reply.header.tag == 0) return;
+  if (found == transfers_.end()) return HandleProbeReply(reply);
   const TransferId id = found->first;
   Transfer& transfer = found->second;
   const BlobSource& source = transfer.source;
@@ -86,6 +87,7 @@ void BlobFetcher::StageChunk(TransferId id, Chunk chunk) {
   BlobSource& source = transfer.source;
   std::ranges::copy(std::exchange(transfer.refusing_nodes, {}), std::back_inserter(source.nodes));
   transfer.has_read_error = false;
+  transfer.silent_nodes.clear();
   if (transfer.request_offset > context_.store.GetStagedSize(source.group, source.blob)) return Advance(id);
   // The completion need not wait for the write of the last chunk, and reports its error too.
   const bool is_last = transfer.request_offset + chunk.size() >= source.digest.size;
@@ -143,7 +145,11 @@ TimePoint BlobFetcher::Poll() {
     const bool has_stopped =
         source != nullptr &&
         (!source->up || (transfer.has_long_timeout && source->incarnation != transfer.source_incarnation));
-    if (has_stopped || context_.clock.now >= transfer.deadline) overdue.push_back(id);
+    if (has_stopped || context_.clock.now >= transfer.deadline) {
+      overdue.push_back(id);
+    } else if (source != nullptr && context_.clock.now >= transfer.probe_time) {
+      ProbeOtherSources(transfer);
+    }
   }
   for (const TransferId id : overdue) {
     Transfer& transfer = transfers_.at(id);
@@ -154,7 +160,9 @@ TimePoint BlobFetcher::Poll() {
     SkipSource(id);
   }
   TimePoint deadline = SendWaitingRequests();
-  for (const auto& [id, transfer] : transfers_) deadline = std::min(deadline, transfer.deadline);
+  for (const auto& [id, transfer] : transfers_) {
+    if (transfer.request_tag != 0) deadline = std::min({deadline, transfer.deadline, transfer.probe_time});
+  }
   return deadline;
 }
 
@@ -230,13 +238,47 @@ void BlobFetcher::SendRequest(Transfer& transfer) {
   transfer.request_tag = ++context_.last_tag;
   transfer.source_incarnation = context_.map.GetNode(source.nodes.front()).incarnation;
   const int timeout_factor = transfer.has_long_timeout ? kLongTimeoutFactor : kTimeoutFactor;
+  transfer.request_time = context_.clock.now;
   transfer.deadline = context_.clock.now + timeout_factor * context_.options.request_hold_time;
+  transfer.probe_time = IsPaced(source) ? kNever : context_.clock.now + context_.options.suspicion_delay;
+  transfer.probes.clear();
   context_.network.Send(MakeNodePeer(source.nodes.front()),
                         PayloadRequest{.header = {transfer.request_tag, source.group},
                                        .position = IsPaced(source) ? source.recovered_position : LogPosition{},
                                        .blob = source.blob,
                                        .offset = transfer.request_offset,
                                        .length = length});
+}
+
+void BlobFetcher::ProbeOtherSources(Transfer& transfer) {
+  const BlobSource& source = transfer.source;
+  const TimePoint now = context_.clock.now;
+  transfer.probe_time = now + (now - transfer.request_time);
+  for (const NodeId node : source.nodes) {
+    if (node == source.nodes.front() || Contains(transfer.silent_nodes, node)) continue;
+    const uint64_t tag = ++context_.last_tag;
+    transfer.probes.push_back({tag, node, now});
+    context_.network.Send(
+        MakeNodePeer(node),
+        PayloadRequest{
+            .header = {tag, source.group}, .blob = source.blob, .offset = transfer.request_offset, .length = 1});
+  }
+}
+
+void BlobFetcher::HandleProbeReply(const PayloadReply& reply) {
+  if (reply.header.code != ReplyCode::kOk) return;
+  for (auto& [id, transfer] : transfers_) {
+    const auto probe = std::ranges::find(transfer.probes, reply.header.tag, &SourceProbe::tag);
+    if (probe == transfer.probes.end() || transfer.request_tag == 0) continue;
+    std::vector<NodeId>& nodes = transfer.source.nodes;
+    if (context_.network.GetBulkProgress(MakeNodePeer(nodes.front())).receive_time >= probe->send_time) return;
+    KASKADE_COVER("blob fetcher: leave a silent source");
+    transfer.silent_nodes.push_back(nodes.front());
+    std::iter_swap(nodes.begin(), std::ranges::find(nodes, probe->node));
+    transfer.request_tag = 0;
+    transfer.deadline = kNever;
+    return Advance(id);
+  }
 }
 
 void BlobFetcher::ReadOwnBlock(TransferId id, uint32_t length) {

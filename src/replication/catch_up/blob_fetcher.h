@@ -23,6 +23,9 @@ struct BlobOutcome {
 // Copies blobs from other nodes, chunk by chunk, continuing from what is already staged. If no node can supply a
 // chunk of a blob that is being recovered, it assembles the chunk from the intact blocks of all copies, its own
 // included. The pacer admits each chunk of such a blob.
+//
+// The map does not show which links work. So while the source of a copy that is not paced sends nothing, the other
+// sources are probed with a read of one byte, and the first that answers takes its position.
 class BlobFetcher {
  public:
   using Callback = std::function<void(const BlobOutcome&)>;
@@ -43,6 +46,11 @@ class BlobFetcher {
   TimePoint Poll();
 
  private:
+  struct SourceProbe {
+    uint64_t tag = 0;
+    NodeId node = kNoNode;
+    TimePoint send_time;
+  };
   struct Transfer {
     BlobSource source;  // The front of `source.nodes` is the node in use.
     std::vector<Callback> callbacks;
@@ -50,7 +58,11 @@ class BlobFetcher {
     std::unique_ptr<PullLease> lease;    // Of that request, if it is paced.
     Incarnation source_incarnation = 0;  // When that request was sent.
     uint64_t request_offset = 0;
+    TimePoint request_time;
     TimePoint deadline = kNever;
+    TimePoint probe_time = kNever;       // When to probe the other sources, while the request is in flight.
+    std::vector<SourceProbe> probes;     // Since the request was sent.
+    std::vector<NodeId> silent_nodes;    // Left after a probe in the current range. They are not probed.
     std::vector<NodeId> refusing_nodes;  // They lack the current range, but may have a part of it or a later one.
     bool has_read_error = false;         // In the current range.
     uint64_t block_mode_end = 0;         // Below this offset, each request is for one block.
@@ -67,6 +79,8 @@ class BlobFetcher {
   // Returns the size of the next request.
   uint32_t GetRequestLength(const Transfer& transfer) const;
   void SendRequest(Transfer& transfer);
+  void ProbeOtherSources(Transfer& transfer);
+  void HandleProbeReply(const PayloadReply& reply);
   void SkipSource(TransferId id);
   void ReadOwnBlock(TransferId id, uint32_t length);
   // Stages the verified `chunk`, which starts at the transfer's `request_offset`.

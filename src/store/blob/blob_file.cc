@@ -82,9 +82,16 @@ Status BlobFileWriter::Append(std::string_view data) {
   return {};
 }
 
+Status BlobFileWriter::SyncAndClose() {
+  if (status_.ok() && file_) status_ = file_system_.Sync(*file_);
+  file_.reset();
+  is_direct_ = false;
+  return status_;
+}
+
 Status BlobFileWriter::Finish(const BlockChecksums& checksums) {
   KASKADE_RETURN_IF_ERROR(WriteAt(size_, checksums.GetBytes(), /*direct=*/false));
-  return file_system_.Sync(*std::exchange(file_, nullptr));
+  return SyncAndClose();
 }
 
 Status BlobFileWriter::FinishPrefix(BlockChecksums checksums) {

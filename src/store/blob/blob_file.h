@@ -44,6 +44,8 @@ class BlobFileWriter {
 
   // After an error, all later calls return that error.
   Status Append(std::string_view data);
+  // Closes the file until the next call. It is synced first, since a later descriptor may miss an error of writeback.
+  Status SyncAndClose();
   // Writes the checksums, and syncs and closes the file.
   Status Finish(const BlockChecksums& checksums);
   // Like Finish, for the start of a blob. `checksums` may also cover bytes that were never appended.

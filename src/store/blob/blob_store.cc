@@ -111,9 +111,7 @@ std::vector<RequestId> BlobStore::ListUnusedBlobs(GroupId group_id) const {
 }
 
 BlobStore::StagedBlob& BlobStore::GetOrCreateStagedBlob(const StagedKey& key, GroupId group) {
-  // Each holds a descriptor, and the process would end without one.
-  if (!staged_blobs_.contains(key) &&
-      staged_blobs_.size() >= std::min(context_.options.max_staged_blobs, GetMaxStagingFileCount())) {
+  if (!staged_blobs_.contains(key) && staged_blobs_.size() >= context_.options.max_staged_blobs) {
     const auto idlest = std::ranges::min_element(staged_blobs_, {}, [](const auto& item) {
       return std::tuple(!item.second.waiters.empty(), item.second.idle_time, item.second.size);
     });
@@ -299,12 +297,15 @@ void BlobStore::AppendToFile(const StagedKey& key, std::vector<Bytes> pieces, st
     if (!status.ok() && current != staged_blobs_.end() && current->second.writer.get() == writer) DropStagedBlob(key);
     for (const StatusCallback& waiter : waiters) waiter(status);
   };
-  context_.blob_writers.Submit(key.second,
-                               [this, writer, pieces = std::move(pieces), finish = std::move(finish)]() mutable {
-                                 Status status;
-                                 for (const Bytes& piece : pieces) status = writer->Append(piece.view());
-                                 context_.Post([status, finish = std::move(finish)] { finish(status); });
-                               });
+  // The process would end without a descriptor.
+  const bool keeps_descriptor = staged_blobs_.size() <= GetMaxStagingFileCount();
+  context_.blob_writers.Submit(
+      key.second, [this, writer, keeps_descriptor, pieces = std::move(pieces), finish = std::move(finish)]() mutable {
+        Status status;
+        for (const Bytes& piece : pieces) status = writer->Append(piece.view());
+        if (!keeps_descriptor) status = writer->SyncAndClose();
+        context_.Post([status, finish = std::move(finish)] { finish(status); });
+      });
 }
 
 void BlobStore::DropStagedBlob(const StagedKey& key) {

@@ -25,6 +25,25 @@ TEST_F(DescriptorLimitTest, AbandonedUploadsLeaveDescriptorsForNewOnes) {
   EXPECT_TRUE(store_.StoreBlob(0, {2, 1}, data_).ok());
 }
 
+TEST_F(DescriptorLimitTest, MoreUploadsThanDescriptorsComplete) {
+  const Bytes chunk = MakePayload(2, (1 << 20) + 100);  // Too large to be staged in memory.
+  for (const uint64_t offset : {size_t{0}, chunk.size()}) {
+    for (uint64_t index = 1; index <= kBlobCount; ++index) {
+      const auto stage = [&](auto done) {
+        store_->StageChunk(0, {1, index}, offset, MakeChunk(offset == 0 ? chunk : data_), done);
+      };
+      ASSERT_TRUE(store_.Await<Status>(stage).ok());
+    }
+  }
+  const uint32_t crc32c = ComputeCrc32c(data_.view(), ComputeCrc32c(chunk.view()));
+  for (uint64_t index = 1; index <= kBlobCount; ++index) {
+    const auto complete = [&](auto done) {
+      store_->CompleteBlob(0, {1, index}, chunk.size() + data_.size(), crc32c, done);
+    };
+    EXPECT_TRUE(store_.Await<Status>(complete).ok());
+  }
+}
+
 TEST_F(DescriptorLimitTest, UnsentRepliesHoldAtMostAQuarterOfTheDescriptors) {
   std::vector<Chunk> replies;
   for (uint64_t index = 1; index <= kBlobCount; ++index) {
