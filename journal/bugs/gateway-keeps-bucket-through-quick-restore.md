@@ -22,6 +22,6 @@
 **Cost.** At most one more lookup for each bucket, thread and new term. Not timed.
 
 **What remains,** by reading. [Reads needed a further fix](gateway-denies-restored-objects.md), which replaced the terms by epochs. The records of a put that got `InternalError` stay.
-Within those 10 s, an unversioned put can pass the fence of an enabling after the restore, if the enabling gateway's clock is behind the undone raise, or the restore has undone a `declare-lost` too. A policy is cached for 4 s, as after any change.
+The time did not suffice as a lower bound, so writes now [require an equal fence](put-passes-fence-after-restore.md). A policy is cached for 4 s, as after any change.
 
 **Tests.** `RecordRollbackTest.EnablingAfterARestore*`, `tests/s3/test_gateway_through_rollback.py`.

@@ -24,7 +24,7 @@ An S3 object's has no metadata instead, a state that gateways already list, refu
 - The new proofs made a tail count as sound although later batches were lost, and that tail hid the group's newer survivors (`SortTest.SalvageFindsWholeRecordsInSortedSegments`). A damaged group now always gives up such a tail.
 - Rejected: a record with a missing payload. It keeps the group unclean, and `head` would answer.
 
-**What remains.** A payload of 0244dab whose checksum only the lost index had cannot be served; that is a known issue again, with its earlier test. A version of an S3 object that is read by its ID is absent while it is unproven.
+**What remains.** A payload of 0244dab whose checksum only the lost index had cannot be served; that is a known issue again, with its earlier test. The versions of S3 objects needed [their own fix](unproven-version-is-absent.md).
 A key whose newest record is destroyed altogether still has an older value.
 
 **Cost.** Two syncs on the maintenance thread for each checkpoint that removes a journal segment, and after a truncation, for a file of at most about 30 bytes for each group and term. An apply compares one more term.

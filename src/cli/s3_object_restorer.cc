@@ -2,6 +2,7 @@
 
 #include "cli/restore_command.h"
 #include "gateway/legacy/legacy_upload.h"
+#include "map/unresolved_version.h"
 
 namespace kaskade {
 
@@ -112,7 +113,8 @@ S3ObjectRestorer::Plan S3ObjectRestorer::PlanPut(const QuarantinedS3Record& reco
   }
   // An ID from an abandoned term above the group's lineage could sort before those of later writes.
   const uint64_t lineage = session_.Run(session_.GetStorage().Locate(keys_.GetObjectKey())).lineage;
-  const bool keeps_id = is_same_bucket && (is_null || (!live && version_id.term < lineage));
+  const bool is_id_free = !live || IsUnresolvedVersion(live->version);
+  const bool keeps_id = is_same_bucket && (is_null || (is_id_free && version_id.term < lineage));
   if (!keeps_id) plan.target.version_id.reset();
   if (!keeps_id && head_.newest_version && IsCurrent(*head_.newest_version, record)) return {kCurrent};
   const bool hides_object = keeps_id ? live.has_value() : head_.object.has_value();

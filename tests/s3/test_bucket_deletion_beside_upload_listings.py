@@ -6,14 +6,12 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
 from s3.endpoint import run_gateway
 
 POLLER_COUNT = 4
 
 
-@pytest.mark.long
-@parametrize_trigger(mark_known_issue("each listing of uploads cancels the deletion", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_empty_bucket_is_deleted_while_it_is_listed(start_cluster, has_trigger):
     """The control lists the objects."""
     cluster = start_cluster(nodes=3, sync_delay_ms=8, network_delay_ms=1, s3=True)
@@ -33,4 +31,4 @@ def test_empty_bucket_is_deleted_while_it_is_listed(start_cluster, has_trigger):
         stopped.set()
         for poller in pollers:
             poller.result()
-    assert_promise(has_ended and deletion.result()[0] == 204, (has_ended, deletion.result()))
+    assert has_ended and deletion.result()[0] == 204, (has_ended, deletion.result())

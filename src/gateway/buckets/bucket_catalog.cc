@@ -259,10 +259,12 @@ Task<Bucket> BucketCatalog::GetCurrentForObject(const ObjectName& name) {
   const FenceValue fence = co_await fences_.ReadFence(name.bucket, hash);
   const bool may_have_lost_fence = co_await MayHaveLostFence(bucket, hash);
   const uint32_t reply_epoch_count = co_await ReadReplyEpochCount();
-  if (fence <= bucket.known_fence.value && !may_have_lost_fence && reply_epoch_count == bucket.reply_epoch_count)
+  const FenceValue expected_fence = co_await fences_.GetExpectedValue(name.bucket, hash, bucket.known_fence);
+  const bool has_fence = fence != FenceValue();
+  if ((!has_fence || fence == expected_fence) && !may_have_lost_fence && reply_epoch_count == bucket.reply_epoch_count)
     co_return bucket;
   bucket = co_await GetCurrent(name.bucket);
-  bucket.known_fence.value = std::max(bucket.known_fence.value, fence);
+  if (has_fence) bucket.known_fence.value = fence;
   co_return bucket;
 }
 
@@ -292,6 +294,17 @@ Task<std::optional<Bucket>> BucketCatalog::Retain(const BucketIdentity& bucket) 
     co_return current;
   }
   ThrowTooManyConflicts();
+}
+
+Task<bool> BucketCatalog::RetainUnlessEmpty(const BucketIdentity& bucket) {
+  const std::optional<Bucket> current = co_await Find(bucket.name);
+  if (!current || current->id != bucket.id) co_return false;
+  if (!current->record.deleting) co_return true;
+  const bool has_objects = co_await HasObjects(bucket);
+  // The sweeper may have deleted the objects, after the deletion of the bucket.
+  if (!has_objects) co_return co_await Exists(bucket);
+  const std::optional<Bucket> retained = co_await Retain(bucket);
+  co_return retained.has_value();
 }
 
 Task<bool> BucketCatalog::ConfirmObject(const Bucket& bucket, uint64_t hash, bool may_be_legacy) {
@@ -332,7 +345,8 @@ Task<std::optional<WriteResult>> BucketCatalog::WriteBehindFence(Bucket bucket, 
       co_await WaitForVersioning(std::move(bucket));
       co_return std::nullopt;
     }
-    const std::array guards = {BucketFences::RequireAtMost(bucket.name, hash, bucket.known_fence.value),
+    const FenceValue expected_fence = co_await fences_.GetExpectedValue(bucket.name, hash, bucket.known_fence);
+    const std::array guards = {BucketFences::RequireValue(bucket.name, hash, expected_fence),
                                BucketFences::RequireLineageAtMost(hash, bucket.known_fence.lineage)};
     Batch fenced_batch = batch;
     fenced_batch.conditions.insert(fenced_batch.conditions.begin(), guards.begin(), guards.end());
@@ -353,7 +367,7 @@ Task<std::optional<WriteResult>> BucketCatalog::WriteBehindFence(Bucket bucket, 
     current = co_await Find(bucket.name);
     if (!current || current->id != bucket.id) co_return std::nullopt;
     bucket = *current;
-    bucket.known_fence.value = std::max(bucket.known_fence.value, fence);
+    bucket.known_fence.value = fence;
   }
 }
 

@@ -57,6 +57,8 @@ class BucketCatalog {
   // Returns `bucket` if it still exists. It will then exist as long as any object that was in it before this call. It
   // cancels a running deletion, so only a caller that has seen an object or is about to write one may use it.
   Task<std::optional<Bucket>> Retain(const BucketIdentity& bucket);
+  // Like Exists, but cancels a running deletion if the bucket has an object.
+  Task<bool> RetainUnlessEmpty(const BucketIdentity& bucket);
   // Returns whether an object that was read from the group of `hash` is in an existing bucket. Sends no request unless
   // that group has lost data, and maybe its fence, since `bucket` was read. The other exception is an object that
   // `may_be_legacy`, which release 0.2.0 may just have written without a fence.

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentWriteCount = 1024;
 constexpr size_t kDigitCount = 16;
+constexpr size_t kMaxLowerValueCount = 16'384;
 // No restore of the site, which stops all nodes and replaces their disks' contents, takes less time.
 constexpr Duration kMaxObservationAge = 1s;
 
@@ -44,7 +45,7 @@ size_t BucketFences::GetSlot(std::string_view bucket_name) { return HashKey(buck
 
 KnownFence BucketFences::GetKnown(std::string_view bucket_name) const {
   const auto observation = observations_.find(GetSlot(bucket_name));
-  return {observation != observations_.end() ? observation->second.value : FenceValue(), lineage_};
+  return {observation != observations_.end() ? observation->second.value : FenceValue(), lineage_, read_count_};
 }
 
 Task<KnownFence> BucketFences::ConfirmKnown(std::string bucket_name) {
@@ -59,6 +60,20 @@ Task<KnownFence> BucketFences::ConfirmKnown(std::string bucket_name) {
     if (hash == lineage_hash_) lineage_ = lineage;
   }
   co_return GetKnown(bucket_name);
+}
+
+Task<FenceValue> BucketFences::GetExpectedValue(std::string bucket_name, uint64_t hash, KnownFence known) {
+  if (lower_values_.empty()) co_return known.value;
+  const KeyLocation location = co_await storage_.Locate(MakeRoutedKey({}, hash));
+  const auto lower = lower_values_.find({GetSlot(bucket_name), location.last_hash});
+  if (lower == lower_values_.end() || lower->second.read_number > known.read_count) co_return known.value;
+  co_return lower->second.value;
+}
+
+KeyCondition BucketFences::RequireValue(std::string_view bucket_name, uint64_t hash, FenceValue value) {
+  KeyCondition condition = RequireAtMost(bucket_name, hash, value);
+  condition.kind = KeyCondition::Kind::kTagStartsWith;
+  return condition;
 }
 
 KeyCondition BucketFences::RequireAtMost(std::string_view bucket_name, uint64_t hash, FenceValue value,
@@ -83,6 +98,17 @@ Task<FenceValue> BucketFences::ReadFence(std::string bucket_name, uint64_t hash)
   const TimePoint now = storage_.GetExecutor().ReadClock().now;
   Observation& known = observations_[GetSlot(bucket_name)];
   if (value >= known.value || known.expiry_time <= now) known = {value, hash, now + kMaxObservationAge};
+  const bool is_lower = fence && value < known.value;
+  if (!is_lower && lower_values_.empty()) co_return value;
+  const KeyLocation location = co_await storage_.Locate(MakeRoutedKey({}, hash));
+  const std::pair group(GetSlot(bucket_name), location.last_hash);
+  if (!is_lower) {
+    lower_values_.erase(group);
+    co_return value;
+  }
+  if (lower_values_.size() >= kMaxLowerValueCount && !lower_values_.contains(group))
+    lower_values_.erase(lower_values_.begin());
+  if (LowerValue& lower = lower_values_[group]; lower.value != value) lower = {value, ++read_count_};
   co_return value;
 }
 
@@ -123,8 +149,10 @@ Task<BucketFences::PassResult> BucketFences::RunPass(const std::string& bucket_n
     first_hashes.push_back(location.last_hash + 1);
   } while (first_hashes.back() != 0);
   const FenceValue previous = std::max(highest, {KASKADE_PLANTED_BUG("s3_fence_without_lineage") ? 0 : lineage, 0});
-  // The time also exceeds the values that a restore of the site has undone, and that a cached bucket may still allow.
-  const FenceValue next{previous.lineage, std::max(previous.count + 1, storage_.GetExecutor().ReadClock().unix_us)};
+  // The time normally exceeds the values that a restore of the site has undone. Otherwise the step avoids them.
+  Executor& executor = storage_.GetExecutor();
+  const uint64_t random_step = 1 + std::stoul(executor.GenerateRandomHex(2), nullptr, 16);
+  const FenceValue next{previous.lineage, std::max(previous.count + random_step, executor.ReadClock().unix_us)};
 
   PassResult result = PassResult::kRaisedAll;
   RequestScope* scope = co_await CurrentScope();
@@ -145,7 +173,7 @@ Task<BucketFences::PassResult> BucketFences::RunPass(const std::string& bucket_n
     }
     if (scope != nullptr) scope->RecordProgress();
   };
-  co_await RunConcurrently(storage_.GetExecutor(), first_hashes.size() - 1, raise_group, kMaxConcurrentWriteCount);
+  co_await RunConcurrently(executor, first_hashes.size() - 1, raise_group, kMaxConcurrentWriteCount);
   co_return result;
 }
 

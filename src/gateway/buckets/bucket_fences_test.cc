@@ -119,6 +119,30 @@ TEST_F(BucketFenceTest, FenceRisesAboveAValueThatOnlyOneGroupHas) {
   for (const uint64_t hash : {0, 100}) EXPECT_GT(client_.Run(later.ReadFence("bucket", hash)), partial_value);
 }
 
+TEST_F(BucketFenceTest, GroupThatARaiseHasMissedCostsOnlyOneRefusedWrite) {
+  client_.last_hashes.insert(99);
+  BucketFences fences(cluster_.second.storage);
+  client_.Run(fences.Raise("bucket"));
+  const FenceValue value = client_.Run(fences.ReadFence("bucket", 0));
+  client_.Run(fences.WriteFence("bucket", 0, value, {value.lineage, value.count + 1}));
+  const auto write_both_groups = [&]() -> Task<std::string> {
+    for (const uint64_t hash : {0, 100}) {
+      const std::string key = MakeRoutedKey("key", hash);
+      const BucketCatalog::WriteFunction write = [&](Batch batch) {
+        return cluster_.first.storage.DeleteBatch(key, std::move(batch));
+      };
+      BucketCatalog& buckets = cluster_.first.buckets;
+      const Bucket bucket = co_await buckets.GetCached("bucket");
+      co_await buckets.WriteBehindFence(bucket, BucketCatalog::WriteKind::kDelete, key, Batch(), write);
+    }
+    co_return std::string(kOk);
+  };
+  for (int round = 0; round < 2; ++round) client_.Run(write_both_groups());
+  write_count_ = 0;
+  client_.Run(write_both_groups());
+  EXPECT_EQ(write_count_, 2);
+}
+
 TEST_F(BucketFenceTest, FenceReachesBothChildrenOfAGroupThatSplitsMeanwhile) {
   // The filter runs when the write is sent, which is after the gateway has listed the groups.
   client_.is_unavailable = [this, call_count = 0](const std::string& /*key*/) mutable {
@@ -163,6 +187,18 @@ TEST(BucketFenceRaceTest, PutAndDeletionNeverBothSucceed) {
     cluster.Start(delete_bucket(), deletion);
     cluster.client.RunSteps();
     EXPECT_EQ(put, deletion == kOk ? "NoSuchBucket" : kOk);
+  });
+}
+
+TEST(BucketFenceRaceTest, SweeperDoesNotCancelAnEnablingOfVersioning) {
+  RunSeeds([](TestCluster& cluster, double /*failure_rate*/, uint64_t /*seed*/) {
+    BucketSweeper sweeper(cluster.second.storage, {});
+    std::string enabling;
+    std::string sweep;
+    cluster.Start(TestGateway::GetOutcome(cluster.first.buckets.EnableVersioning("bucket")), enabling);
+    cluster.Start(TestGateway::GetOutcome(sweeper.RunPassIfDue()), sweep);
+    cluster.client.RunSteps();
+    EXPECT_EQ(enabling, kOk);
   });
 }
 

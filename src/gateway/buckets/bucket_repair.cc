@@ -45,7 +45,8 @@ Task<> RepairVersioning(Storage& storage, BucketRecords& records, const ListedBu
   co_await fences.Raise(bucket.name);
 }
 
-Task<> RepairBucket(Storage& storage, BucketRecords& records, const ListedBucket& listed) {
+Task<> RepairBucket(Storage& storage, BucketCatalog& buckets, const ListedBucket& listed) {
+  BucketRecords& records = buckets.GetRecords();
   co_await records.FinishDeletion(listed.name);
   for (const ObjectInfo& info : listed.copies) co_await DeleteIfObsolete(storage, records, info);
   std::optional<Bucket> bucket = co_await records.ReadPrimary(listed.name);
@@ -61,10 +62,10 @@ Task<> RepairBucket(Storage& storage, BucketRecords& records, const ListedBucket
   }
   co_await RepairVersioning(storage, records, listed, *bucket);
   co_await records.FinishCreation(*bucket);
-  // The gateway of this change may have died. If not, a deletion starts again, and an enabling fails.
-  if (bucket->IsFlagged()) {
-    bucket->record.deleting = false;
-    if (!bucket->IsVersioned()) bucket->versioning = Versioning::kOff;
+  // The gateway of a change may have died. If not, an enabling ends within the wait, and a deletion starts again.
+  if (bucket->versioning == Versioning::kEnabling) {
+    co_await buckets.WaitForVersioning(*bucket);
+  } else if (std::exchange(bucket->record.deleting, false)) {
     co_await records.WritePrimary(*bucket);
   }
   co_await records.Publish(*bucket);
@@ -86,7 +87,7 @@ Task<> RepairIndex(Storage& storage, BucketRecords& records, BucketIndex::Conten
 
 }  // namespace
 
-Task<> RepairBuckets(Storage& storage, BucketRecords& records) {
+Task<> RepairBuckets(Storage& storage, BucketCatalog& buckets) {
   const std::vector<ObjectInfo> primaries = co_await storage.ListAll(std::string(kBucketPrefix));
   const std::vector<ObjectInfo> copies = co_await storage.ListAll(std::string(kBucketCopyPrefix));
   std::map<std::string, ListedBucket> by_name;
@@ -108,8 +109,8 @@ Task<> RepairBuckets(Storage& storage, BucketRecords& records) {
   for (auto& item : by_name) {
     if (!item.second.IsIntact()) damaged.push_back(std::move(item.second));
   }
-  co_await RepairIndex(storage, records, std::move(contents));
-  const auto repair_bucket = [&](size_t index) { return RepairBucket(storage, records, damaged[index]); };
+  co_await RepairIndex(storage, buckets.GetRecords(), std::move(contents));
+  const auto repair_bucket = [&](size_t index) { return RepairBucket(storage, buckets, damaged[index]); };
   co_await RunConcurrently(storage.GetExecutor(), damaged.size(), repair_bucket);
 }
 

@@ -35,7 +35,7 @@ Task<> BucketSweeper::RunPassIfDue() {
   std::string cursor = *stored_cursor;
   bool has_turn = co_await SaveCursor(cursor);
   try {
-    if (has_turn && cursor.empty()) co_await RepairBuckets(storage_, buckets_.GetRecords());
+    if (has_turn && cursor.empty()) co_await RepairBuckets(storage_, buckets_);
   } catch (const S3Error& error) {  // One unreadable record must not stop the pass.
     spdlog::warn("S3 sweep: {}", EscapeText(error.what()));
   }

@@ -173,8 +173,8 @@ Task<HttpResponse> HandleListMultipartUploads(Context& context) {
   co_await legacy::ConvertIndexedUploads(context.storage, legacy_prefix);
   listing.page = co_await ListOpenUploads(context.storage, query, std::string(id_marker));
   // An upload may be missing because of a completion that is racing with the bucket's deletion.
-  const std::optional<Bucket> retained = co_await context.buckets.Retain(bucket);
-  if (!retained) ThrowNoSuchBucket(bucket.name);
+  const bool exists = co_await context.buckets.RetainUnlessEmpty(bucket);
+  if (!exists) ThrowNoSuchBucket(bucket.name);
 
   const std::vector<KeyEntry>& entries = listing.page.entries;
   XmlWriter& xml = listing.xml;

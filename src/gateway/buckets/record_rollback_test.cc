@@ -193,6 +193,27 @@ TEST_P(RecordRollbackTest, EnablingAfterARestoreOfTheSiteOutdatesACachedBucket) 
   EXPECT_THAT(cluster_.GetKeys(kVersionPrefix), testing::SizeIs(2));
 }
 
+TEST_P(RecordRollbackTest, EnablingAfterARestoreOutdatesACachedBucketWithAHigherFence) {
+  ASSERT_EQ(client_.Run(cluster_.first.Put("old")), kOk);
+  SaveBackup();
+  client_.Run(BucketFences(cluster_.first.storage).Raise("bucket"));
+  ASSERT_EQ(client_.Run(cluster_.second.Put("lost")), kOk);
+  client_.RestoreSite(backup_);
+  client_.start_unix_us /= 2;
+  client_.Run(cluster_.third.buckets.EnableVersioning("bucket"));
+  ASSERT_EQ(client_.Run(cluster_.second.Put("new")), kOk);
+  EXPECT_THAT(cluster_.GetKeys(kVersionPrefix), testing::SizeIs(2));
+}
+
+TEST_P(RecordRollbackTest, DeletionAfterARestoreOutdatesACachedBucketWithAHigherFence) {
+  client_.Run(BucketFences(cluster_.first.storage).Raise("bucket"));
+  ASSERT_EQ(client_.Run(cluster_.second.Put("lost")), kOk);
+  client_.RestoreSite(backup_);
+  client_.start_unix_us /= 2;
+  client_.Run(cluster_.third.buckets.Delete("bucket"));
+  EXPECT_EQ(client_.Run(cluster_.second.Put("new")), "NoSuchBucket");
+}
+
 TEST_P(RecordRollbackTest, GetFindsTheObjectOfARestoredBucket) {
   ASSERT_EQ(client_.Run(cluster_.first.Put("restored")), kOk);
   RestoreSiteAfterRecreation();

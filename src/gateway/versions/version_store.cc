@@ -64,6 +64,20 @@ Batch MakeCurrentDelete(const VersionKeys& keys, const KeyState& state, const Ob
   return batch;
 }
 
+// Removes a placeholder or an unresolved record from the object's key. While the newest version is unresolved too, the
+// key must not read as absent, and so gets a pointer to that.
+Task<> RemoveRecordWithoutObject(Storage& storage, const VersionKeys& keys, ObjectInfo object) {
+  const std::vector<ObjectInfo> newest = co_await ListKeyVersions(storage, keys, 1);
+  Batch batch;
+  batch.conditions.push_back(RequireKeyVersion(object.key, object.version));
+  if (newest.empty() || !IsUnresolvedVersion(newest.front().version)) {
+    co_await storage.DeleteBatch(object.key, std::move(batch));
+    co_return;
+  }
+  batch.conditions.push_back(RequireKeyVersion(newest.front().key, newest.front().version));
+  co_await storage.PutBatch(object.key, Bytes(), keys.MakePointer(newest.front()).metadata, std::move(batch));
+}
+
 // Throws InternalError if bytes of `version` are lost. Returns false if it has been deleted.
 Task<bool> VerifyVersion(Storage& storage, const ObjectInfo& version) {
   const auto record = DecodeRecord<ObjectRecord>(version);
@@ -160,7 +174,7 @@ Task<> PreserveNullVersion(Storage& storage, const VersionKeys& keys) {
     const std::optional<ObjectInfo> object = co_await storage.Head(keys.GetObjectKey());
     if (!object || IsPointer(*object)) co_return;
     if (IsPlaceholder(*object) || IsUnresolvedVersion(object->version)) {
-      co_await storage.Delete(object->key, RequireVersion(object->version));
+      co_await RemoveRecordWithoutObject(storage, keys, *object);
       continue;
     }
     const std::optional<Version> pointer_version = co_await MoveToNullVersion(storage, keys, *object);

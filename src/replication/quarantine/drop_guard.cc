@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "kaskade/batch.h"
 #include "map/retained_key.h"
 #include "map/unresolved_version.h"
 #include "replication/election/lineage.h"
@@ -15,7 +16,10 @@
 namespace kaskade {
 namespace {
 
-constexpr std::string_view kS3ObjectKeyPrefix = ".s3/o/";
+// Whether `key` holds an S3 object or one of its versions.
+bool IsS3ObjectKey(std::string_view key) {
+  return key.starts_with(".s3/o/") || (IsRoutedKey(key) && GetRoutedKeyName(key).starts_with(".s3/v/"));
+}
 
 RequestPresence FindVersionInHistory(const GroupSnapshot& source, LogPosition position) {
   if (position.term == 0) return RequestPresence::kUnknown;  // A salvage has lost the term.
@@ -39,7 +43,7 @@ QuarantineCause GetUnprovenCause(const ObjectRecord& version) {
 bool MakesKeyAmbiguous(const Replica& replica, const ObjectRecord& version,
                        const std::optional<StoredObject>& current) {
   // The gateways replicate or repair their other records, and no operator restores them.
-  const bool is_internal = !FindS3Prefix(version.key).empty() && !version.key.starts_with(kS3ObjectKeyPrefix);
+  const bool is_internal = !FindS3Prefix(version.key).empty() && !IsS3ObjectKey(version.key);
   if (is_internal || IsRetainedKey(version.key)) return false;
   const LogEntry* entry = replica.log.FindUncommitted(version.key);
   if (entry != nullptr && entry->index() >= version.position.index) return false;
@@ -74,7 +78,7 @@ ObjectRecord MakeUnresolvedRecord(const std::string& key, LogPosition position) 
   return {.position = position,
           .kind = EntryKind::kPut,
           .key = key,
-          .metadata = key.starts_with(kS3ObjectKeyPrefix) ? "" : kMalformedMetadata};
+          .metadata = IsS3ObjectKey(key) ? "" : kMalformedMetadata};
 }
 
 enum class Resolution : uint8_t { kPending, kSecured, kListed };
