@@ -19,8 +19,8 @@ install(FILES ${PROJECT_BINARY_DIR}/kaskade.pc DESTINATION ${CMAKE_INSTALL_LIBDI
 
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/alerts.yml packaging/dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/kaskade)
-install(DIRECTORY docs examples TYPE DOC)
-install(FILES CHANGELOG.md TYPE DOC)
+install(DIRECTORY docs examples TYPE DOC USE_SOURCE_PERMISSIONS)
+install(FILES README.md CHANGELOG.md TYPE DOC)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

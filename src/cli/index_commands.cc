@@ -87,18 +87,19 @@ Status ShowUsage(const AdminSession& session, const CommandLine& command_line) {
 
 }  // namespace
 
-Result<std::string> AddIndexStatus(const AdminSession& session, json& status) {
+std::string AddIndexStatus(const AdminSession& session, json& status) {
   const auto health = status.get<ClusterHealth>();
   const uint32_t needed_count = GetNeededIndexServerCount(health.node_count, health.group_count);
   status["needed_index_server_count"] = needed_count;
   status["index_servers"] = json::array();
   if (session.config.index_servers.empty()) {
-    if (needed_count == 0) return std::string();
+    if (needed_count == 0) return {};
     return fmt::format("\nindex      NO INDEX SERVERS, so each listing asks every node; this cluster needs {}",
                        needed_count);
   }
+  if (health.group_count == 0) return "\nindex      no servers are current until the groups are placed";
   const Result<ClusterMap> map = session.client.WaitForMap(1, session.timeout);
-  KASKADE_RETURN_IF_ERROR(map.status());
+  if (!map.ok()) return "\nindex      UNKNOWN: " + EscapeText(map.status().message());
   const std::vector<IndexServerHealth> servers = FetchIndexHealth(session.client, session.config, *map);
   std::vector<bool> has_server(GetSliceCount(servers.size()));
   size_t current_count = 0;

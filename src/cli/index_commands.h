@@ -8,7 +8,7 @@
 namespace kaskade {
 
 // Adds the index servers to `status`, the reply to the command "status", and returns their lines for its text.
-Result<std::string> AddIndexStatus(const AdminSession& session, nlohmann::json& status);
+std::string AddIndexStatus(const AdminSession& session, nlohmann::json& status);
 
 void AddUsageCommand(CommandLine& command_line);
 

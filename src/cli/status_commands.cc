@@ -205,8 +205,7 @@ Status ShowStatus(const AdminSession& session) {
   if (health.IsServing() && status->value("full_group_count", 0) > 0) summary = "FULL, REFUSING PUTS";
   if (health.IsServing() && status->value("incomplete_group_count", 0) > 0) summary = "OBJECTS MAY BE UNREADABLE";
   if (!health.is_map_store_ok) summary = "THE MAP CANNOT CHANGE, and this report may be outdated";
-  const Result<std::string> index_text = AddIndexStatus(session, *status);
-  KASKADE_RETURN_IF_ERROR(index_text.status());
+  const std::string index_text = AddIndexStatus(session, *status);
   session.PrintResult(
       *status,
       fmt::format("health     {}{}, at epoch {}\nmonitors   {}\nnodes      {} of {} up{}\ngroups     {}\n"
@@ -214,7 +213,7 @@ Status ShowStatus(const AdminSession& session) {
                   summary, status->at("maintenance") ? ", in maintenance" : "", health.epoch, FormatMonitors(*status),
                   health.up_node_count, health.node_count, FormatNodeConditions(status->at("nodes")),
                   FormatGroups(*status, health), FormatRecovery(*status, health), used_bytes / kGibibyte,
-                  available_bytes / kGibibyte, FormatClusterVersion(*status), *index_text,
+                  available_bytes / kGibibyte, FormatClusterVersion(*status), index_text,
                   FormatRisks(*status) + FormatQuarantine(*status)));
   return {};
 }

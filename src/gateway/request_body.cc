@@ -102,7 +102,8 @@ RequestBody::RequestBody(const S3Request& request, Authentication authentication
 
 Task<> RequestBody::Prefetch(Executor& executor, size_t (*get_memory_size)(std::optional<uint64_t>)) {
   RequestScope* scope = co_await CurrentScope();
-  MemoryReservation prefix_memory = scope != nullptr ? scope->GetMemory().CreateSibling() : MemoryReservation();
+  MemoryReservation unlimited_memory;
+  MemoryReservation& prefix_memory = scope != nullptr ? scope->GetPrefixMemory() : unlimited_memory;
   co_await prefix_memory.Reserve(MemoryClass::kBodyPrefix, kMaxBodyPrefixSize + kMaxHeaderSize, executor);
   while (!has_ended_ && prefix_.size() <= kMaxBodyPrefixSize) prefix_ += co_await Receive(std::span<char>());
   prefix_.shrink_to_fit();
@@ -110,6 +111,7 @@ Task<> RequestBody::Prefetch(Executor& executor, size_t (*get_memory_size)(std::
   has_unread_prefix_ = !prefix_.empty();
   if (has_ended_) size_ = prefix_.size();
   co_await ReserveMemory(executor, get_memory_size(size_));
+  prefix_memory.Release();
 }
 
 Task<std::string_view> RequestBody::ReadInto(std::span<char> output) {

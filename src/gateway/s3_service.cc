@@ -41,6 +41,8 @@ bool IsAnonymous(const Operation& operation, const S3Request& request) {
          (operation.access == Access::kReadableObject && !HasSignature(request) && !FindUnsupportedOperation(request));
 }
 
+S3Error MakeConnectionLimitError() { return {kSlowDown, "The gateway has reached its limit of connections."}; }
+
 // A message may quote the request, and neither XML nor the log can hold arbitrary bytes.
 std::string FormatErrorMessage(const S3Error& error) {
   const std::string_view message = error.what();
@@ -94,7 +96,11 @@ Task<HttpResponse> S3Service::HandleS3Request(const HttpRequest& http, ByteSourc
     record.request = &request.emplace(ParseS3Request(http, shared_.domains));
     response = co_await RunRequest(record, http_body, form);
     record.status = response.status;
-  } catch (const S3Error& error) {
+  } catch (const S3Error& thrown_error) {
+    const ConnectionSlot* slot = scope != nullptr ? scope->GetConnectionSlot() : nullptr;
+    const bool lacks_slot = slot != nullptr && !slot->IsHeld();
+    const std::optional<S3Error> limit_error = lacks_slot ? std::optional(MakeConnectionLimitError()) : std::nullopt;
+    const S3Error& error = limit_error ? *limit_error : thrown_error;
     response = MakeErrorResponse(error, request_id);
     if (request && error.code() == kMethodNotAllowed) response.AddHeader("Allow", ListAllowedMethods(*request));
     const bool is_abandoned = scope != nullptr && scope->IsDisconnected();
@@ -114,7 +120,8 @@ Task<HttpResponse> S3Service::HandleS3Request(const HttpRequest& http, ByteSourc
     co_await FairTurn(FlowKind::kRequest, FairQueue::kRequestCost);
   }
   // An unsigned request without Origin still needs Vary, since its response can be cached for others.
-  if (request && http.method != "OPTIONS" && (record.access_key.empty() || FindField(http.headers, "origin"))) {
+  if (request && http.method != "OPTIONS" && record.status != kClientClosedStatus &&
+      (record.access_key.empty() || FindField(http.headers, "origin"))) {
     co_await AddCorsHeaders(*request, response);
   }
   FinishRequest(record, response);
@@ -147,6 +154,9 @@ Task<HttpResponse> S3Service::RunRequest(RequestRecord& record, ByteSource& http
   if (scope != nullptr) {
     scope->SetTenant(fair_queue_.RecordRequest(record.access_key, record.start.now));
     scope->GetMemory().SetQueue({&storage_.GetExecutor(), operation->name});
+    ConnectionSlot* slot = scope->GetConnectionSlot();
+    if (slot != nullptr && !slot->TryAssign(scope->GetTenant()->GetId(), record.start.now))
+      throw MakeConnectionLimitError();
   }
   // A put must reach the PutSequencer without a wait, so a request with a body takes its turn when it reads that.
   if (operation->body == Body::kNone) co_await FairTurn(FlowKind::kRequest, FairQueue::kRequestCost);
@@ -179,9 +189,13 @@ Task<HttpResponse> S3Service::RunRequest(RequestRecord& record, ByteSource& http
 // Errors get these headers too, or a page could not read them.
 Task<> S3Service::AddCorsHeaders(const S3Request& request, HttpResponse& response) {
   std::shared_ptr<const BucketConfiguration> configuration = configurations_.FindCached(request.bucket);
-  if (!configuration && response.status < 500 && FindField(request.http.headers, "origin")) {
+  if (!configuration && FindField(request.http.headers, "origin")) {
+    // The request's own scope is cancelled after its timeout. The read has a limit of its own.
+    const auto scope = std::make_shared<RequestScope>();
+    Task<std::shared_ptr<const BucketConfiguration>> read = configurations_.Get(request.bucket);
+    read.SetScope(scope.get());
     try {
-      configuration = co_await configurations_.Get(request.bucket);
+      configuration = co_await read;
     } catch (const S3Error& error) {
       // The request has run, so its outcome stands. Without the headers, a page cannot read it.
       spdlog::debug("added no CORS headers: {}", EscapeText(error.what()));

@@ -86,6 +86,9 @@ Result<Authenticator> Authenticator::Create(const Config& config, PeerId self, s
 Status Authenticator::ReloadKeys() {
   Result<KeyRing> keys = KeyRing::Load(config_, self_);
   KASKADE_RETURN_IF_ERROR(keys.status());
+  if (keys_.GetSigningKey(KeyKind::kGateway) && !keys->GetSigningKey(KeyKind::kGateway)) {
+    return MakeError(StatusCode::kNotFound, "gateway_key_file: {} does not exist", config_.gateway_key_file.string());
+  }
   keys_ = *std::move(keys);
   return {};
 }

@@ -2,8 +2,10 @@
 
 import subprocess
 
+import pytest
+
 from cluster.client_programs import compile_client
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.status_codes import INVALID_ARGUMENT
 
 # On the client's thread, puts the key in argument 2 with a garbage key of another hash. Prints the put's code, and
@@ -33,7 +35,7 @@ int main(int, char** arguments) {
 """
 
 
-@parametrize_trigger(mark_known_issue("a write that fails in its first step calls its callback directly"))
+@pytest.mark.parametrize("has_trigger", [True, pytest.param(False, marks=pytest.mark.long)])
 def test_refused_put_defers_its_callback(start_cluster, tmp_path, has_trigger):
     """The control is refused earlier, for its empty key."""
     command = [compile_client(PROGRAM, tmp_path / "program"), start_cluster(nodes=3, groups=4).config_path]

@@ -2,14 +2,16 @@
 
 import json
 
+import pytest
+
 from cluster.deployment import Deployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.restores import start_nodes
 from cluster.status_codes import OK
 
 
-@parametrize_trigger(mark_known_issue("the report is discarded if the index servers' status gets no map"))
+@pytest.mark.parametrize("has_trigger", [True, pytest.param(False, marks=pytest.mark.long)])
 def test_status_with_index_servers_reports_the_missing_nodes(has_trigger):
     with Deployment() as deployment:
         deployment.create(group_count=24)

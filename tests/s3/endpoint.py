@@ -133,7 +133,7 @@ class Endpoint:
 @contextlib.contextmanager
 def run_gateway(
     cluster: Cluster, *options: object, ca_file: Optional[Path] = None, exit_code: int = 0, thread_count: int = 1,
-    log_path: Optional[Path] = None,
+    log_path: Optional[Path] = None, stdin: Optional[int] = None,
 ) -> Iterator[tuple[Endpoint, int]]:
     """Runs another gateway, yields its endpoint and its pid, and asserts that it ends with `exit_code`."""
     endpoint = Endpoint.from_cluster(cluster)
@@ -142,7 +142,7 @@ def run_gateway(
     command = [BINARY, "-c", cluster.config_path, "gateway", "--listen", address, f"--threads={thread_count}", *options]
     with contextlib.ExitStack() as stack:
         log_file = stack.enter_context(log_path.open("ab")) if log_path else None
-        process = subprocess.Popen(list(map(str, command)), stderr=log_file)
+        process = subprocess.Popen(list(map(str, command)), stdin=stdin, stderr=log_file)
     try:
         wait_until(lambda: process.poll() is not None or is_listening(endpoint.get_address()), "gateway start")
         assert process.poll() is None

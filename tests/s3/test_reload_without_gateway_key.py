@@ -3,8 +3,10 @@
 import os
 import signal
 
+import pytest
+
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from s3.endpoint import run_gateway
 
 NODES = [f"node-{node}" for node in range(3)]
@@ -14,7 +16,7 @@ def has_reloaded(cluster, name):
     return any(text in cluster.read_log(name) for text in ("loaded the keys", "the previous keys stay in use"))
 
 
-@parametrize_trigger(mark_known_issue("a reload takes an absent gateway.key for a cluster without one"))
+@pytest.mark.parametrize("has_trigger", [True, pytest.param(False, marks=pytest.mark.long)])
 def test_s3_continues_after_the_reload(start_cluster, has_trigger):
     """The control renames the cluster key."""
     cluster = start_cluster(nodes=3, groups=8, s3=True)

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import ssl
+import subprocess
 import time
 
 from cluster.harness import wait_until
@@ -51,6 +52,18 @@ def test_sighup_loads_a_new_certificate_and_ignores_malformed_files(s3_cluster, 
         os.kill(pid, signal.SIGHUP)
         wait_until(lambda: "s3.keys: line 1" in log_path.read_text(), "the error")
         assert "cannot use the TLS certificate" in log_path.read_text()
+        tls.create_client().head_bucket(Bucket=bucket)
+
+
+def test_sighup_refuses_an_encrypted_tls_key_without_a_prompt(s3_cluster, bucket, tmp_path):
+    certificate, key = create_certificate(s3_cluster, tmp_path)
+    options = ["--tls-certificate", certificate, "--tls-key", key]
+    log_path = tmp_path / "gateway.log"
+    with run_gateway(s3_cluster, *options, ca_file=certificate, log_path=log_path, stdin=subprocess.PIPE) as (tls, pid):
+        key.write_bytes(subprocess.check_output(["openssl", "pkey", "-in", key, "-aes256", "-passout=pass:secret"]))
+        os.kill(pid, signal.SIGHUP)
+        wait_until(lambda: "cannot use the TLS certificate" in log_path.read_text(), "the error")
+        assert "passphrase" in log_path.read_text()
         tls.create_client().head_bucket(Bucket=bucket)
 
 

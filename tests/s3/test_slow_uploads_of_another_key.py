@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from s3.endpoint import MIB, add_key, format_header, generate_bytes, run_gateway
 
 UPLOAD_COUNTS_BY_SIZE = {64 * MIB: 68, 600_000: 32, 125_000: 520, 50_000: 80}
@@ -23,7 +23,7 @@ def send_slowly(connections, stopped):
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("an upload keeps its maximum memory while it waits for its client"))
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_other_key_is_served_beside_slow_uploads(start_cluster, has_trigger):
     """The control runs a tenth of the uploads."""
     cluster = start_cluster(nodes=3, groups=8, s3=True)

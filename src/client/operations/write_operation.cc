@@ -54,7 +54,10 @@ WriteOperation::WriteOperation(ClientContext& context, TimePoint deadline, Write
 
 void WriteOperation::Advance() {
   if (term_ == 0) {
-    if (const Status status = CheckBatchSupport(context_.map, request_); !status.ok()) return Fail(status);
+    if (const Status status = CheckBatchSupport(context_.map, request_); !status.ok()) {
+      Stop();
+      return context_.DeferCallback(std::move(done_), status);  // The caller may be StartOperation.
+    }
     request_.header.group = context_.map.GetGroupOfKey(request_.key);
     request_.issued_unix_us = context_.group_clocks.GetUnixMicroseconds(request_.header.group);
     if (MayUseTimeFloor(request_) && context_.map.HasVersion(ClusterVersion::kServersAfter030))

@@ -62,11 +62,12 @@ class HttpConnection final : public ByteSource {
   // The small input buffer, a header that fits it, the coroutines of a request, and the records of TLS.
   static size_t GetMemorySize(bool has_tls) { return size_t{has_tls ? 88U : 24U} * 1024; }
 
-  // `memory` holds GetMemorySize.
+  // `memory` holds GetMemorySize. With `overloaded` the connection has no slot; see ConnectionSlot::TryAssign.
   HttpConnection(HttpWorker& worker, FileDescriptor socket, const TlsContext& tls_context, MemoryReservation& memory,
-                 ArrivalClock arrival_clock)
+                 ArrivalClock arrival_clock, bool overloaded)
       : worker_(worker),
         memory_(memory),
+        slot_(worker.counts.slots, !overloaded),
         has_tls_(tls_context != nullptr),
         client_address_(DescribeRemoteAddress(socket.get())),
         stream_(worker.executor, std::move(socket), tls_context),
@@ -77,12 +78,12 @@ class HttpConnection final : public ByteSource {
   }
   ~HttpConnection() override { worker_.connections.erase(this); }
 
-  // Serves requests until the connection ends. With `overloaded`, refuses the first one.
-  Task<> Serve(bool overloaded) {
+  // Serves requests until the connection ends.
+  Task<> Serve() {
     SetTimeout(stall_timeout_);
     for (bool keep_alive = true; keep_alive;) {
-      watchdog_.emplace(worker_.options, worker_.counts, worker_.budget, worker_.GetTime());
-      Task<bool> request = ServeRequest(overloaded);
+      watchdog_.emplace(worker_.options, worker_.counts, worker_.budget, worker_.GetTime(), &slot_);
+      Task<bool> request = ServeRequest();
       request.SetScope(&watchdog_->GetScope());
       try {
         keep_alive = co_await request;
@@ -106,6 +107,7 @@ class HttpConnection final : public ByteSource {
                               worker_.handler->GetReadLatency());
     }
     if (is_sending_) ExtendSendTimeout();
+    if (stream_.IsWaitingForPeer() && !has_yielded_) has_yielded_ = TryYield();
     if (IsOverdue() || (idle_ && worker_.stop_deadline != kNever)) timed_out_ |= stream_.Cancel();
   }
 
@@ -116,16 +118,27 @@ class HttpConnection final : public ByteSource {
   static constexpr uint64_t kMaxCopiedBodySize = uint64_t{1} << 20;
   static constexpr Duration kLingerTimeout = 5s;
   static constexpr int64_t kMaxSendTimeoutFactor = 6;
+  // Replaces every longer timeout of a connection without a slot, whose access key is unknown until it sends a header.
+  static constexpr Duration kTimeoutWithoutSlot = 2s;
+  // Lets every thread offer its idle connections before a transfer is ended.
+  static constexpr Duration kBusyYieldDelay = 600ms;
+
+  // Returns whether the connection must close, since another access key needs its slot or its request's memory.
+  bool TryYield() {
+    const TimePoint now = worker_.GetTime();
+    if (slot_.TryYield(idle_ ? now : now - kBusyYieldDelay)) return true;
+    return watchdog_ &&
+           (watchdog_->GetScope().GetMemory().TryYield(now) || watchdog_->GetScope().GetPrefixMemory().TryYield(now));
+  }
 
   // Returns whether the connection can take another request.
-  Task<bool> ServeRequest(bool overloaded) {
+  Task<bool> ServeRequest() {
     parser_ = std::make_unique<HttpParser>(HttpPeer{client_address_, has_tls_});
     HttpResponse response;
     bool keep_alive = false;
     try {
       const bool received = co_await ReceiveHeader();
       if (!received) co_return false;
-      if (overloaded) throw S3Error(kSlowDown, "The gateway has reached its limit of connections.");
       parser_->ValidateHost();
       const HttpRequest& request = parser_->GetRequest();
       expects_continue_ = request.expects_continue;
@@ -136,9 +149,15 @@ class HttpConnection final : public ByteSource {
       received_body_size_ = 0;
       response = co_await worker_.handler->HandleRequest(request, *this);
       keep_alive = parser_->IsDone() && !expects_continue_ && parser_->IsKeepAlive() &&
-                   worker_.stop_deadline == kNever && watchdog_->HasConnectionSlot();
+                   worker_.stop_deadline == kNever && watchdog_->HasConnectionSlot() && slot_.IsHeld() &&
+                   !slot_.TryYield(kNever);
     } catch (const S3Error& error) {
       response = worker_.handler->RefuseRequest(parser_->GetRequest(), error);
+    }
+    if (std::exchange(has_yielded_, false)) {  // The error must still reach the client.
+      keep_alive = false;
+      watchdog_->GetScope().GetMemory().Release();
+      watchdog_->GetScope().GetPrefixMemory().Release();
     }
     const bool sent = co_await SendResponse(response, keep_alive);
     if (!sent) co_return false;
@@ -196,6 +215,7 @@ class HttpConnection final : public ByteSource {
         SetTimeout(stall_timeout_);
       }
       const bool received = co_await Receive(output);
+      if (!received && has_yielded_) throw S3Error(kSlowDown, "The access key exceeds its share of the gateway.");
       if (!received && timed_out_) throw S3Error(kRequestTimeout, "The request's body stalled.");
       if (!received) throw S3Error(kIncompleteBody, "The connection ended before the request's body.");
     }
@@ -286,8 +306,10 @@ class HttpConnection final : public ByteSource {
     SetTimeout(stall_timeout_ * std::clamp<int64_t>(static_cast<int64_t>(size >> 20), 1, kMaxSendTimeoutFactor));
   }
 
-  void SetTimeout(Duration timeout) { deadline_ = worker_.GetTime() + timeout; }
-  bool IsOverdue() { return worker_.GetTime() >= std::min(deadline_, worker_.stop_deadline); }
+  void SetTimeout(Duration timeout) {
+    deadline_ = worker_.GetTime() + (slot_.IsHeld() ? timeout : std::min(timeout, kTimeoutWithoutSlot));
+  }
+  bool IsOverdue() { return has_yielded_ || worker_.GetTime() >= std::min(deadline_, worker_.stop_deadline); }
 
   // Requires: `input_` fits.
   void ResizeBuffer(size_t size) {
@@ -300,6 +322,7 @@ class HttpConnection final : public ByteSource {
 
   HttpWorker& worker_;
   MemoryReservation& memory_;
+  ConnectionSlot slot_;
   const bool has_tls_;
   const std::string client_address_;
   SocketStream stream_;
@@ -320,6 +343,7 @@ class HttpConnection final : public ByteSource {
   bool is_sending_ = false;
   bool idle_ = false;  // Between requests.
   bool timed_out_ = false;
+  bool has_yielded_ = false;
   bool expects_continue_ = false;
   bool is_first_request_ = true;
   bool is_overtaking_possible_ = false;

@@ -71,8 +71,9 @@ class LoopHttpServer final : public HttpServer {
       ++counts_.dropped_count;
       return;
     }
-    ++counts_.open_count;
-    const bool overloaded = active_count >= options_.max_connections;
+    // The last sixteenth of the capacity lets connections show that their access key has less than its share.
+    const bool overloaded =
+        ++counts_.open_count > counts_.capacity - (counts_.capacity / 16) || active_count >= options_.max_connections;
     const auto get_connection_count = [](const auto& worker) { return worker->connection_count.load(); };
     HttpWorker& worker = **std::ranges::min_element(workers_, {}, get_connection_count);
     ++worker.connection_count;
@@ -84,8 +85,8 @@ class LoopHttpServer final : public HttpServer {
     const ArrivalClock arrival_clock;  // On the accepting thread, so that its times have the order of the connections.
     co_await SwitchExecutor(worker.executor);
     try {
-      HttpConnection connection(worker, std::move(socket), tls_context, *memory, arrival_clock);
-      co_await connection.Serve(overloaded);
+      HttpConnection connection(worker, std::move(socket), tls_context, *memory, arrival_clock, overloaded);
+      co_await connection.Serve();
     } catch (const std::exception& error) {
       // During a response, the client sees fewer bytes than Content-Length.
       spdlog::warn("closed a connection: {}", EscapeText(error.what()));

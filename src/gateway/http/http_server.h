@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "gateway/http/http.h"
+#include "gateway/runtime/connection_slots.h"
 #include "gateway/runtime/memory_budget.h"
 #include "gateway/s3_error.h"
 #include "net/event_loop.h"
@@ -21,7 +22,7 @@ class HttpHandler {
   virtual ~HttpHandler() = default;
   // The first read of `body` answers "Expect: 100-continue". If the body is not read to its end, the connection closes.
   virtual Task<HttpResponse> HandleRequest(const HttpRequest& request, ByteSource& body) = 0;
-  // Returns the response to a request that could not be parsed in full, or for which there is no room.
+  // Returns the response to a request that could not be parsed in full.
   virtual HttpResponse RefuseRequest(const HttpRequest& request, const S3Error& error) = 0;
   // See Storage::GetReadLatency.
   virtual Duration GetReadLatency() const = 0;
@@ -51,6 +52,7 @@ struct ConnectionCounts {
   // Whether waiting requests must close their connections to leave room for new ones.
   bool HasExcessWaiters() const { return open_count > capacity - (capacity / 8) && waiting_count > capacity / 2; }
 
+  ConnectionSlotTable slots;
   std::atomic<size_t> capacity = SIZE_MAX;  // What the memory budget and the descriptors allowed at the latest accept.
   std::atomic<size_t> open_count = 0;
   std::atomic<size_t> waiting_count = 0;    // The open connections that do not count toward `max_connections`.

@@ -21,10 +21,11 @@ class RequestWatchdog {
   // On a slow network, the commit of a payload and the lookup of its bucket outlast that margin.
   static constexpr int kMaxReadLatenciesPerStep = 20;
 
-  RequestWatchdog(const HttpServerOptions& options, ConnectionCounts& counts, MemoryBudget& budget, TimePoint now)
+  RequestWatchdog(const HttpServerOptions& options, ConnectionCounts& counts, MemoryBudget& budget, TimePoint now,
+                  ConnectionSlot* slot = nullptr)
       : options_(options),
         counts_(counts),
-        scope_(std::make_shared<RequestScope>(&budget)),
+        scope_(std::make_shared<RequestScope>(&budget, slot)),
         transfer_time_(now),
         progress_time_(now) {
     if (counts_.open_count > std::min<size_t>(options_.max_connections, counts_.capacity) / 2)
@@ -34,7 +35,9 @@ class RequestWatchdog {
   RequestWatchdog& operator=(const RequestWatchdog&) = delete;
   ~RequestWatchdog() {
     EndWait();
-    scope_->GetMemory().Release();  // The client may keep the scope for longer.
+    // The client may keep the scope for longer.
+    scope_->GetMemory().Release();
+    scope_->GetPrefixMemory().Release();
   }
 
   RequestScope& GetScope() { return *scope_; }

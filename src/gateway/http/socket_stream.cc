@@ -29,11 +29,14 @@ std::optional<Duration> FindReceiveTimestamp(const msghdr& message) {
 
 Result<TlsContext> CreateTlsContext(const std::string& certificate_file, const std::string& private_key_file) {
   TlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  // OpenSSL would otherwise wait for the passphrase of an encrypted key on the terminal or standard input.
+  if (context) SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return -1; });
   if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) != 1 ||
       SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1 ||
       SSL_CTX_use_PrivateKey_file(context.get(), private_key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context.get()) != 1) {
-    return MakeError(StatusCode::kInvalidArgument, "cannot use the TLS certificate {} with the key {}: {}",
+    return MakeError(StatusCode::kInvalidArgument,
+                     "cannot use the TLS certificate {} with the key {} (PEM, without a passphrase): {}",
                      certificate_file, private_key_file, ERR_error_string(ERR_get_error(), nullptr));
   }
   SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS);

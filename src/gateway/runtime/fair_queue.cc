@@ -6,9 +6,12 @@
 
 namespace kaskade::gateway {
 
+uint64_t FairQueue::ComputeTenantId(std::string_view access_key) { return HashKey(access_key); }
+
 FairQueue::Tenant& FairQueue::RecordRequest(std::string_view access_key, TimePoint now) {
   auto entry = tenants_.find(access_key);
-  if (entry == tenants_.end()) entry = tenants_.try_emplace(std::string(access_key), *this, HashKey(access_key)).first;
+  if (entry == tenants_.end())
+    entry = tenants_.try_emplace(std::string(access_key), *this, ComputeTenantId(access_key)).first;
   if (std::exchange(latest_tenant_, &entry->second) != &entry->second) other_tenant_time_ = latest_time_;
   latest_time_ = now;
   return entry->second;

@@ -58,6 +58,7 @@ class FairQueue {
 
   // Call once for each request. `access_key` must be authenticated, or empty.
   Tenant& RecordRequest(std::string_view access_key, TimePoint now);
+  static uint64_t ComputeTenantId(std::string_view access_key);
 
  private:
   void ChargeFlow(Flow& flow, int64_t cost);

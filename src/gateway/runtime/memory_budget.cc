@@ -38,9 +38,26 @@ size_t MemoryBudget::GetShare(MemoryClass memory_class) const {
   return size_ / 32 * kShares.at(static_cast<size_t>(memory_class));
 }
 
+size_t MemoryBudget::GetRequiredFreeSize(MemoryClass memory_class, const TenantShare& tenant, size_t size) const {
+  return size + (has_several_tenants_ && memory_class != MemoryClass::kConnection ? tenant.reserved_size / 8 : 0);
+}
+
+void MemoryBudget::RecordTenant(uint64_t tenant_id) {
+  if (!first_tenant_id_) first_tenant_id_ = tenant_id;
+  has_several_tenants_ |= tenant_id != first_tenant_id_;
+}
+
+bool MemoryBudget::IsNextInTurn(const Pool& pool, const TenantShare& tenant) {
+  return std::ranges::all_of(pool.waiting_tenants,
+                             [&](const TenantShare* other) { return tenant.reserved_size < other->reserved_size; });
+}
+
 bool MemoryBudget::TryTake(MemoryClass memory_class, TenantShare& tenant, size_t size) {
   Pool& pool = GetPool(memory_class);
-  if (pool.reserved_size != 0 && pool.reserved_size + size > GetShare(memory_class)) return false;
+  if (pool.reserved_size != 0 &&
+      pool.reserved_size + GetRequiredFreeSize(memory_class, tenant, size) > GetShare(memory_class)) {
+    return false;
+  }
   pool.reserved_size += size;
   tenant.reserved_size += size;
   return true;
@@ -64,7 +81,10 @@ void MemoryBudget::GrantWaiters(MemoryClass memory_class) {
 class MemoryReservation::Wait final : public std::suspend_always, private Cancellable {
  public:
   Wait(MemoryBudget& budget, MemoryClass memory_class, uint64_t tenant_id, size_t size, Executor& executor)
-      : budget_(budget), class_(memory_class), tenant_id_(tenant_id), waiter_{size, &executor} {}
+      : budget_(budget),
+        class_(memory_class),
+        tenant_id_(tenant_id),
+        waiter_{size, &executor, executor.ReadClock().now} {}
 
   template <typename Promise>
   void await_suspend(std::coroutine_handle<Promise> coroutine) {
@@ -112,7 +132,10 @@ bool MemoryReservation::TryReserve(MemoryClass memory_class, size_t size, TimePo
   Release();
   const std::lock_guard lock(budget_->mutex_);
   MemoryBudget::Pool& pool = budget_->GetPool(memory_class);
-  if (pool.waiter_count != 0 || !budget_->TryTake(memory_class, pool.tenants[tenant_id_], size)) return false;
+  // A connection gets its memory before its tenant is known; ConnectionSlot shares those.
+  if (memory_class != MemoryClass::kConnection) budget_->RecordTenant(tenant_id_);
+  MemoryBudget::TenantShare& tenant = pool.tenants[tenant_id_];
+  if (!MemoryBudget::IsNextInTurn(pool, tenant) || !budget_->TryTake(memory_class, tenant, size)) return false;
   std::tie(class_, size_, start_time_) = std::tuple(memory_class, size, now);
   return true;
 }
@@ -129,7 +152,7 @@ Task<> MemoryReservation::Reserve(MemoryClass memory_class, size_t size, Executo
 }
 
 void MemoryReservation::Shrink(size_t size) {
-  if (size >= size_) return;
+  if (size >= size_ || yielded_size_ != 0) return;
   const std::lock_guard lock(budget_->mutex_);
   MemoryBudget::Pool& pool = budget_->GetPool(class_);
   const size_t freed_size = std::exchange(size_, size) - size;
@@ -142,13 +165,36 @@ void MemoryReservation::Release() {
   if (size_ == 0) return;
   const std::lock_guard lock(budget_->mutex_);
   MemoryBudget::Pool& pool = budget_->GetPool(class_);
-  pool.tenants[tenant_id_].reserved_size -= size_;
+  MemoryBudget::TenantShare& tenant = pool.tenants[tenant_id_];
+  tenant.yielded_size -= yielded_size_;
+  pool.yielded_size -= std::exchange(yielded_size_, 0);
+  tenant.reserved_size -= size_;
   pool.reserved_size -= std::exchange(size_, 0);
   if (has_succeeded_) {
     TimePoint& latest_start = pool.queues[queue_].success_start;
     latest_start = std::max(latest_start, start_time_);
   }
   budget_->GrantWaiters(class_);
+}
+
+bool MemoryReservation::TryYield(TimePoint now) {
+  if (size_ == 0 || yielded_size_ != 0 || now < start_time_ + MemoryBudget::kMaxUnfairWait) return false;
+  const std::lock_guard lock(budget_->mutex_);
+  MemoryBudget::Pool& pool = budget_->GetPool(class_);
+  if (pool.waiting_tenants.empty()) return false;
+  MemoryBudget::TenantShare& tenant = pool.tenants[tenant_id_];
+  const MemoryBudget::TenantShare& other =
+      **std::ranges::min_element(pool.waiting_tenants, {}, &MemoryBudget::TenantShare::reserved_size);
+  const MemoryBudget::Waiter& waiter = *other.waiters.front();
+  // The other tenant must not get a reason to take the memory back.
+  const bool is_fairer = other.reserved_size + waiter.size < tenant.reserved_size - tenant.yielded_size;
+  const size_t required_size = budget_->GetRequiredFreeSize(class_, other, waiter.size);
+  const bool lacks_memory = pool.reserved_size - pool.yielded_size + required_size > budget_->GetShare(class_);
+  if (now < waiter.start_time + MemoryBudget::kMaxUnfairWait || !is_fairer || !lacks_memory) return false;
+  yielded_size_ = size_;
+  tenant.yielded_size += size_;
+  pool.yielded_size += size_;
+  return true;
 }
 
 void MemoryReservation::RecordProgress(TimePoint now) {
@@ -171,7 +217,8 @@ bool MemoryReservation::IsScarceAndOvertaken(TimePoint time, TimePoint idle_time
 bool MemoryReservation::HasWaiters(MemoryClass memory_class) const {
   if (budget_ == nullptr) return false;
   const std::lock_guard lock(budget_->mutex_);
-  return budget_->GetPool(memory_class).waiter_count != 0;
+  MemoryBudget::Pool& pool = budget_->GetPool(memory_class);
+  return !MemoryBudget::IsNextInTurn(pool, pool.tenants[tenant_id_]);
 }
 
 Task<> ReserveMemory(Executor& executor, MemoryClass memory_class, size_t size) {

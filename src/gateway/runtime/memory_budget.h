@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -38,9 +39,13 @@ inline MemoryClass ClassifyReservation(size_t size) {
 using RequestQueue = std::pair<const Executor*, std::string_view>;
 
 // Thread-safe. A class that uses nothing admits one reservation of any size. Freed memory goes to the waiting tenant
-// that holds the least of its class, and to that tenant's requests in order.
+// that holds the least of its class, and to that tenant's requests in order. Once there are two, a tenant leaves an
+// eighth of what it holds free for others, and yields memory to one that holds less and has waited for kMaxUnfairWait.
 class MemoryBudget {
  public:
+  // The budget cannot know when a client will end its transfer, and so whether memory will be freed in time.
+  static constexpr Duration kMaxUnfairWait = 2s;
+
   struct Usage {
     size_t budget_size = 0;
     size_t reserved_size = 0;
@@ -59,6 +64,7 @@ class MemoryBudget {
   struct Waiter {
     size_t size = 0;
     Executor* executor = nullptr;
+    TimePoint start_time;
     std::coroutine_handle<> coroutine;  // Null once the memory is granted.
   };
 
@@ -69,11 +75,13 @@ class MemoryBudget {
 
   struct TenantShare {
     size_t reserved_size = 0;
+    size_t yielded_size = 0;  // The part of `reserved_size` whose requests are being ended.
     std::list<Waiter*> waiters;
   };
 
   struct Pool {
     size_t reserved_size = 0;
+    size_t yielded_size = 0;
     size_t waiter_count = 0;
     std::map<uint64_t, TenantShare> tenants;  // One for each access key that was used.
     std::vector<TenantShare*> waiting_tenants;
@@ -83,11 +91,17 @@ class MemoryBudget {
   // These require that `mutex_` is locked.
   Pool& GetPool(MemoryClass memory_class) { return pools_.at(static_cast<size_t>(memory_class)); }
   size_t GetShare(MemoryClass memory_class) const;
+  // Returns the free size that the class needs to grant `size` to `tenant`.
+  size_t GetRequiredFreeSize(MemoryClass memory_class, const TenantShare& tenant, size_t size) const;
+  void RecordTenant(uint64_t tenant_id);
+  static bool IsNextInTurn(const Pool& pool, const TenantShare& tenant);
   bool TryTake(MemoryClass memory_class, TenantShare& tenant, size_t size);
   void GrantWaiters(MemoryClass memory_class);
 
   mutable std::mutex mutex_;
   size_t size_;
+  std::optional<uint64_t> first_tenant_id_;
+  bool has_several_tenants_ = false;
   std::array<Pool, static_cast<size_t>(MemoryClass::kCount)> pools_;
 };
 
@@ -96,8 +110,7 @@ class MemoryBudget {
 class MemoryReservation {
  public:
   // Without `budget`, every call succeeds.
-  explicit MemoryReservation(MemoryBudget* budget = nullptr, uint64_t tenant_id = 0)
-      : budget_(budget), tenant_id_(tenant_id) {}
+  explicit MemoryReservation(MemoryBudget* budget = nullptr) : budget_(budget) {}
   MemoryReservation(const MemoryReservation&) = delete;
   MemoryReservation& operator=(const MemoryReservation&) = delete;
   ~MemoryReservation() { Release(); }
@@ -109,8 +122,8 @@ class MemoryReservation {
   // Lowers the reservation to at most `size`. Requires: `size` is not 0.
   void Shrink(size_t size);
   void Release();
-  // Returns an empty reservation of the same budget and tenant.
-  MemoryReservation CreateSibling() const { return MemoryReservation(budget_, tenant_id_); }
+  // Returns true if the request must end, because another tenant needs its memory. Call while it waits for its client.
+  bool TryYield(TimePoint now);
   size_t GetSize() const { return size_; }
 
   // Requires: nothing is reserved.
@@ -122,6 +135,7 @@ class MemoryReservation {
   // Whether its class is nearly exhausted, and a request of its queue that got its memory after `time` has succeeded. A
   // request of another queue counts too if others wait for memory and this queue has not moved since `idle_time`.
   bool IsScarceAndOvertaken(TimePoint time, TimePoint idle_time) const;
+  // Whether requests wait for memory of `memory_class` that would get it before this one.
   bool HasWaiters(MemoryClass memory_class) const;
   bool IsClassExhausted() const { return size_ != 0 && HasWaiters(class_); }
 
@@ -133,7 +147,8 @@ class MemoryReservation {
   size_t size_ = 0;
   TimePoint start_time_;
   RequestQueue queue_;
-  uint64_t tenant_id_;
+  uint64_t tenant_id_ = 0;
+  size_t yielded_size_ = 0;
   bool has_succeeded_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/cancellation.h"
+#include "gateway/runtime/connection_slots.h"
 #include "gateway/runtime/fair_queue.h"
 #include "gateway/runtime/memory_budget.h"
 #include "gateway/runtime/task.h"
@@ -17,14 +18,20 @@ namespace kaskade::gateway {
 // cancellation creates no state that such a failure could not (journal/s3-cancellation.md).
 class RequestScope final : public CancellationScope {
  public:
-  explicit RequestScope(MemoryBudget* budget = nullptr) : memory_(budget) {}
+  explicit RequestScope(MemoryBudget* budget = nullptr, ConnectionSlot* slot = nullptr)
+      : memory_(budget), prefix_memory_(budget), slot_(slot) {}
 
   MemoryReservation& GetMemory() { return memory_; }
+  // For MemoryClass::kBodyPrefix.
+  MemoryReservation& GetPrefixMemory() { return prefix_memory_; }
+  // Null without a connection. Valid only while the request runs.
+  ConnectionSlot* GetConnectionSlot() const { return slot_; }
 
   // Call once the request is authenticated.
   void SetTenant(FairQueue::Tenant& tenant) {
     tenant_ = &tenant;
     memory_.SetTenantId(tenant.GetId());
+    prefix_memory_.SetTenantId(tenant.GetId());
   }
   FairQueue::Tenant* GetTenant() const { return tenant_; }
 
@@ -54,6 +61,8 @@ class RequestScope final : public CancellationScope {
 
  private:
   MemoryReservation memory_;
+  MemoryReservation prefix_memory_;
+  ConnectionSlot* const slot_;
   FairQueue::Tenant* tenant_ = nullptr;
   std::atomic<bool> was_being_served_ = false;
   std::atomic<bool> has_progress_ = false;

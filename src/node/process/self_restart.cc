@@ -1,9 +1,10 @@
 #include "node/process/self_restart.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/auxv.h>
 #include <unistd.h>
 
-#include <filesystem>
+#include <bit>
 #include <fstream>
 #include <vector>
 
@@ -16,8 +17,8 @@ void RestartProcess() {
   for (std::string argument; std::getline(command_line, argument, '\0');) arguments.push_back(argument);
   std::vector<char*> pointers(arguments.size() + 1);
   for (size_t index = 0; index < arguments.size(); ++index) pointers[index] = arguments[index].data();
-  std::error_code error;
-  ::execv(std::filesystem::read_symlink("/proc/self/exe", error).c_str(), pointers.data());
+  // The target of /proc/self/exe no longer exists once a package has replaced the program.
+  ::execv(std::bit_cast<const char*>(::getauxval(AT_EXECFN)), pointers.data());
 }
 
 void RestartAfterIndexDamage(StoreFailure failure, const std::string& message) {

@@ -27,6 +27,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Opened at the start of the process. A later open can fail for lack of descriptors, and reads would then seem damaged.
+const int kNullDevice = ::open("/dev/null", O_WRONLY | O_CLOEXEC);
+
 constexpr int kMaxAttemptCount = 3;  // They do not wait, since the node's thread reads too.
 // The kernel evicts only whole folios, and none is larger.
 constexpr uint64_t kMaxFolioSize = uint64_t{2} << 20;
@@ -195,9 +198,8 @@ bool File::ReadIfCached(uint64_t offset, std::span<char> output) const {
 
 Status File::LoadIntoCache(uint64_t offset, size_t size) const {
   // Unlike readahead(2), this waits for the disk and reports its errors. It copies nothing.
-  static const int sink = ::open("/dev/null", O_WRONLY | O_CLOEXEC);
   return ReadRange(*this, offset, size,
-                   [&](off_t position, size_t rest) { return ::sendfile(sink, descriptor(), &position, rest); });
+                   [&](off_t position, size_t rest) { return ::sendfile(kNullDevice, descriptor(), &position, rest); });
 }
 
 void File::StartWriteback(uint64_t offset, uint64_t size) const {
