@@ -33,6 +33,8 @@ using Metadata = std::map<std::string, std::string>;
 // A full disk admits a conditional put whose first metadata entry has this name and an empty value, within the limits
 // of docs/client.md. It is for records that must change before space can be freed.
 inline constexpr const char* kReclaimMetadataName = ".reclaim";
+// The value of that entry for puts whose number has no bound, such as delete markers. They get a smaller share.
+inline constexpr const char* kBulkReclaimValue = "bulk";
 // A put whose metadata has this name with an empty value gets no earlier modification time than the key had before.
 inline constexpr const char* kMonotonicTimeMetadataName = ".time";
 

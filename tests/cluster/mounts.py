@@ -49,15 +49,24 @@ def mount_tmpfs(directory: Path, size_mib: int) -> contextlib.AbstractContextMan
 
 
 @contextlib.contextmanager
-def mount_ext4(directory: Path, size_mib: int, *mkfs_options: str) -> Iterator[Path]:
-    """Mounts an empty ext4 file system with no blocks reserved for root."""
+def mount_image(directory: Path, size_mib: int, *mkfs_command: str) -> Iterator[Path]:
     directory.parent.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack, tempfile.NamedTemporaryFile(dir=directory.parent) as image:
-        command = ["/sbin/mkfs.ext4", "-q", "-m0", "-b4096", *mkfs_options, image.name, f"{size_mib}M"]
-        subprocess.run(command, check=True, capture_output=True)
+        image.truncate(size_mib << 20)
+        subprocess.run([*mkfs_command, image.name], check=True, capture_output=True)
         stack.enter_context(mount_file_system(directory, "-o", "loop", image.name))
         image.close()  # The loop device keeps the deleted file open.
         yield directory
+
+
+def mount_ext4(directory: Path, size_mib: int, *mkfs_options: str) -> contextlib.AbstractContextManager[Path]:
+    """Mounts an empty ext4 file system with no blocks reserved for root."""
+    return mount_image(directory, size_mib, "/sbin/mkfs.ext4", "-q", "-m0", "-b4096", *mkfs_options)
+
+
+def mount_xfs(directory: Path, size_mib: int) -> contextlib.AbstractContextManager[Path]:
+    """Requires: `size_mib` is at least 300, of which the log takes 64."""
+    return mount_image(directory, size_mib, "/sbin/mkfs.xfs", "-q")
 
 
 @contextlib.contextmanager

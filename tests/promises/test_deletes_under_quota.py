@@ -8,7 +8,8 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.full_stores import wait_for_promise
+from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory, mount_tmpfs
 from cluster.status_codes import OK
 from promises.preload import compile_library
@@ -30,7 +31,7 @@ RETRY_TIME_S = 30
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("the store forgets the quota after a second, and pays puts from its reserve"))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_deletes_work_after_puts_were_retried_at_a_quota(unstarted_cluster, tmp_path, monkeypatch, has_trigger):
     cluster, payload = unstarted_cluster, os.urandom(32 << 10)
     with contextlib.ExitStack() as stack:
@@ -48,4 +49,5 @@ def test_deletes_work_after_puts_were_retried_at_a_quota(unstarted_cluster, tmp_
             stored_keys += run_requests(lambda key: client.put_object(key, payload), keys).get(OK, [])
         time.sleep(3)
         results = run_requests(client.delete_object, stored_keys)
-    assert_promise(set(results) == {OK}, count_codes(results))
+        assert_promise(set(results) == {OK}, count_codes(results))
+        wait_for_promise(lambda: client.put_object(b"later", payload) == OK, "puts are refused after the deletes")

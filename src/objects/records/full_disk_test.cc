@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "kaskade/batch.h"
 #include "support/node/scripted_cluster.h"
 
 namespace kaskade {
@@ -35,7 +36,37 @@ TEST_P(FullDiskTest, AdmitsOnlyConditionalPutsWithTheReclaimEntry) {
   request.metadata.clear();
   EXPECT_EQ(cluster_.Write(0, request).header.code, ReplyCode::kNoSpace);
   EXPECT_EQ(cluster_.Write(0, MakeRecord("record", 90, RequireCurrentVersion(), "payload")).header.code,
+            ReplyCode::kOk);
+}
+
+TEST_P(FullDiskTest, FollowersStoreThePayloadOfAReclaimingPutAtOnce) {
+  const Version version = cluster_.Write(0, MakeRecord("record", 90, RequireCurrentVersion(), "payload")).position;
+  cluster_.RunFor(2s);
+  for (NodeId node = 0; node < 3; ++node) {
+    const StoredObject object = cluster_.GetStore(node).Lookup(0, "record").value();
+    EXPECT_TRUE(object.record.position == version && !object.missing) << node;
+  }
+}
+
+TEST_P(FullDiskTest, BulkPutsEndBeforeTheOtherReclaimingPuts) {
+  WriteRequest request = MakeRecord("marker", 0, {Condition::Kind::kAbsent});
+  request.metadata = Encode(std::string(kReclaimMetadataName)) + Encode(std::string(kBulkReclaimValue));
+  EXPECT_EQ(cluster_.Write(0, request).header.code,
             GetParam() == SpaceState::kFull ? ReplyCode::kOk : ReplyCode::kNoSpace);
+}
+
+TEST_P(FullDiskTest, DeleteThatAddsMoreThanItRemovesGetsNoReserve) {
+  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.SetVersion(ClusterVersion::kUpgradedClients); });
+  for (NodeId node = 0; node < 3; ++node) cluster_.GetStore(node).DenyCredit(SpaceUse::kNewRecord);
+  cluster_.RunFor(2s);
+  const auto delete_with_side_put = [&](size_t metadata_size) {
+    WriteRequest request = cluster_.MakeDelete("record");
+    const std::string key = MakeRoutedKey("trash", GetKeyHash("record"));
+    request.batch = WriteBatch{.side_writes = {{EntryKind::kPut, key, std::string(metadata_size, 'x')}}};
+    return cluster_.Write(0, request).header.code;
+  };
+  EXPECT_EQ(delete_with_side_put(500), ReplyCode::kNoSpace);
+  EXPECT_EQ(delete_with_side_put(50), ReplyCode::kOk);
 }
 
 TEST_P(FullDiskTest, AdmitsThemOnlyWhileRecordsHaveCredit) {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/codec.h"
 #include "base/instrumentation.h"
 #include "map/retained_key.h"
+#include "objects/records/space_classifier.h"
 #include "replication/log/damaged_entry.h"
 #include "wire/batch_rules.h"
 
@@ -23,11 +23,6 @@ CopyQuery MakeCopyQuery(const WriteRequest& request, LogPosition position) {
 
 // A holder confirms a blob in one round trip, so the other voters are asked after this fraction of `suspicion_delay`.
 constexpr int kFirstBlobRoundDivisor = 4;
-
-bool HasReclaimEntry(std::string_view metadata) {
-  static const std::string kEntry = Encode(std::string(kReclaimMetadataName)) + Encode(std::string());
-  return metadata.find(kEntry) != std::string_view::npos;
-}
 
 }  // namespace
 
@@ -156,29 +151,20 @@ ReplyCode Writer::CheckAdmission(const WriteRequest& request) {
     return ReplyCode::kOverloaded;
   }
   const bool has_payload = request.payload && !request.abandon;
-  const ReplyCode code = credit_account_.CheckCredit(ClassifySpaceUse(request), ComputeSpaceCost(request));
+  const SpaceCost cost = ComputeSpaceCost(request);
+  const bool is_delete = request.kind != EntryKind::kPut && !request.abandon;
+  // A delete is classified only if it lacks the credit of the strictest class, since that takes lookups.
+  SpaceUse use = is_delete ? SpaceUse::kNewRecord : ClassifySpaceUse(request, evaluator_);
+  ReplyCode code = credit_account_.CheckCredit(use, cost);
+  if (is_delete && code != ReplyCode::kOk) {
+    use = ClassifySpaceUse(request, evaluator_);
+    code = credit_account_.CheckCredit(use, cost);
+  }
   if (code == ReplyCode::kNoSpace) {
     KASKADE_COVER("writer: no space");
-    return request.kind == EntryKind::kPut && !request.abandon ? code : ReplyCode::kOverloaded;
+    return use < SpaceUse::kUrgent ? code : ReplyCode::kOverloaded;
   }
   return has_payload && IsDiskBehind(store) ? ReplyCode::kOverloaded : code;
-}
-
-SpaceUse Writer::ClassifySpaceUse(const WriteRequest& request) const {
-  if (request.abandon) return SpaceUse::kUrgent;
-  if (request.kind != EntryKind::kPut) {
-    if (replica_.context.store.HasCredit(SpaceUse::kUrgent)) return SpaceUse::kDelete;
-    // A refusal frees nothing until its result expires. But a client learns of a raised fence only from one.
-    const StatusCode result = evaluator_.EvaluateConditions(request);
-    const std::optional<uint8_t> failed_index = ParseFailedCondition(result);
-    const bool is_fenced = failed_index && IsGroupLocalKey(request.batch->conditions[*failed_index].key);
-    return result == StatusCode::kOk || is_fenced ? SpaceUse::kDelete : SpaceUse::kUrgent;
-  }
-  if (!request.payload) return SpaceUse::kNewRecord;  // A blob has its space already.
-  const bool is_conditional =
-      request.condition.kind != Condition::Kind::kNone || (request.batch && !request.batch->conditions.empty());
-  if (!is_conditional || !HasReclaimEntry(request.metadata)) return SpaceUse::kNewPayload;
-  return request.digest.size != 0 ? SpaceUse::kPayload : SpaceUse::kRecord;
 }
 
 bool Writer::IsBlobReleased(RequestId blob) const {

@@ -47,7 +47,6 @@ class Writer {
   // Returns whether `request` is in the log or may have been, in which case it has been dealt with.
   bool HandleDuplicate(PeerId client, const WriteRequest& request);
   ReplyCode CheckAdmission(const WriteRequest& request);
-  SpaceUse ClassifySpaceUse(const WriteRequest& request) const;
   bool IsBlobReleased(RequestId blob) const;
   void AppendWrite(PeerId client, WriteRequest&& request, std::optional<RequestId> blob = std::nullopt,
                    Acknowledger::Confirmations blob_holders = {});

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "map/record_metadata.h"
 #include "replication/election/report.h"
 #include "replication/log/divergence.h"
 #include "wire/message_validation.h"
@@ -303,7 +304,7 @@ bool Follower::FitEntryToDisk(LogEntry& entry, LogIndex commit_index) const {
                          replica_.now() >= refusal_time_ + replica_.options().request_hold_time;
   if (is_urgent && !IsDiskBehind(store)) return store.HasCredit(SpaceUse::kUrgent);
   if (!store.HasCredit(SpaceUse::kRecord)) return false;
-  if (!entry.payload || entry.payload->empty()) return true;
+  if (!entry.payload || entry.payload->empty() || HasReclaimEntry(entry.record.metadata)) return true;
   if (!is_committed && !KASKADE_PLANTED_BUG("acknowledge_without_payload")) return false;
   KASKADE_COVER("follower: store a committed entry without its payload");
   entry.payload.reset();

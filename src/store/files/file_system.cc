@@ -34,6 +34,14 @@ constexpr int kMaxAttemptCount = 3;  // They do not wait, since the node's threa
 // The kernel evicts only whole folios, and none is larger.
 constexpr uint64_t kMaxFolioSize = uint64_t{2} << 20;
 constexpr Duration kDescriptorRetryInterval = 100ms;
+// XFS reserves the worst case of a transaction: to create a file, 188 KiB on 320 MiB and 408 KiB on 2 TiB.
+constexpr uint64_t kXfsTransactionBytes = uint64_t{1} << 20;
+constexpr uint64_t kMaxXfsInodeBytes = 2048;
+
+bool HasFileSystemType(const fs::path& path, int64_t type) {
+  struct statfs attributes{};
+  return ::statfs(path.c_str(), &attributes) == 0 && attributes.f_type == type;
+}
 
 bool IsDescriptorError(int error) { return error == EMFILE || error == ENFILE; }
 bool IsAbsenceError(int error) { return error == ENOENT || IsDamagedInodeError(error); }
@@ -230,6 +238,11 @@ uint64_t File::GetSize() const {
   return attributes.st_size;
 }
 
+uint64_t File::GetAllocatedBytes() const {
+  struct stat attributes{};
+  return ::fstat(descriptor(), &attributes) == 0 ? static_cast<uint64_t>(attributes.st_blocks) * S_BLKSIZE : 0;
+}
+
 std::vector<AllocatedRange> File::ListAllocatedRanges() const {
   std::vector<AllocatedRange> ranges;
   for (off_t end = 0;;) {
@@ -286,7 +299,11 @@ Status FileSystem::Resize(const File& file, uint64_t size) {
 }
 
 Status FileSystem::Allocate(const File& file, uint64_t size) {
-  const int error = ::posix_fallocate(file.descriptor(), 0, static_cast<off_t>(size));
+  // XFS needs free space for the whole range, also for the part that is allocated.
+  const uint64_t old_size = file.GetSize();
+  const uint64_t offset = file.GetAllocatedBytes() >= old_size ? old_size : 0;
+  if (size <= offset) return {};
+  const int error = ::posix_fallocate(file.descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size - offset));
   return error == 0 ? Status() : MakeFileError("allocate", file.path(), error);
 }
 
@@ -337,7 +354,12 @@ Status FileSystem::Remove(const std::filesystem::path& path) {
 DiskSpace FileSystem::GetSpace(const std::filesystem::path& path) {
   struct statvfs space{};
   if (::statvfs(path.c_str(), &space) != 0) return {};
-  return {space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize, space.f_files, space.f_favail};
+  DiskSpace disk{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize, space.f_files, space.f_favail};
+  if (!HasFileSystemType(path, XFS_SUPER_MAGIC)) return disk;
+  disk.transaction_bytes = kXfsTransactionBytes;
+  // XFS makes inodes from free blocks, and counts them as available. So only its blocks are short.
+  if (disk.available_inodes >= disk.available_bytes / kMaxXfsInodeBytes) disk.total_inodes = 0;
+  return disk;
 }
 
 Status FileSystem::CreateDirectory(const std::filesystem::path& path) {
@@ -403,9 +425,7 @@ Result<std::vector<std::filesystem::path>> ListDirectory(const std::filesystem::
 }
 
 bool IsInMemory(const std::filesystem::path& path) {
-  if (ModeledDevice::GetInstance() != nullptr) return false;
-  struct statfs attributes{};
-  return ::statfs(path.c_str(), &attributes) == 0 && attributes.f_type == TMPFS_MAGIC;
+  return ModeledDevice::GetInstance() == nullptr && HasFileSystemType(path, TMPFS_MAGIC);
 }
 
 }  // namespace kaskade

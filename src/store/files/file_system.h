@@ -56,6 +56,7 @@ class File {
   // Drops the clean pages of the range from the page cache. A `size` of 0 means to the end of the file.
   void EvictFromCache(uint64_t offset, uint64_t size) const;
   uint64_t GetSize() const;
+  uint64_t GetAllocatedBytes() const;
   // Returns the parts of the file that are no holes.
   std::vector<AllocatedRange> ListAllocatedRanges() const;
   // Sets whether I/O bypasses the page cache, and returns whether it now does. Some file systems cannot.
@@ -74,6 +75,7 @@ struct DiskSpace {
   uint64_t available_bytes = 0;
   uint64_t total_inodes = 0;  // 0 if the file system has no limit.
   uint64_t available_inodes = 0;
+  uint64_t transaction_bytes = 0;  // Must be available to create a file or a hole, and stay so afterwards.
 };
 
 // Every change that the store makes to files. Tests override the methods to observe them and to
@@ -89,6 +91,7 @@ class FileSystem {
   // Writes the concatenation of `parts`.
   virtual Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts);
   virtual Status Resize(const File& file, uint64_t size);
+  // Extends `file` to `size` with allocated blocks. A failure may have extended it by a part.
   virtual Status Allocate(const File& file, uint64_t size);
   // Makes the range a hole. Does nothing on a file system without holes.
   virtual Status Deallocate(const File& file, uint64_t offset, uint64_t size);

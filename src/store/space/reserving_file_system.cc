@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/instrumentation.h"
-#include "store/disk/arithmetic.h"
 
 namespace kaskade {
 namespace {
@@ -13,16 +12,23 @@ constexpr uint64_t kBlockBytes = 4096;
 constexpr uint64_t kMaxGrowthBytes = uint64_t{256} << 20;  // Bounds the time for which a write waits for `mutex_`.
 // Each release may wait for a commit of the file system's journal, and a lost one must cost little of the reserve.
 constexpr uint64_t kMinReleaseCount = 32;
+// No file system needs more for the metadata of a change, so a failure beside that many free bytes has another cause.
+constexpr uint64_t kMaxMetadataBytes = uint64_t{2} << 20;
 
 uint64_t RoundUpToBlock(uint64_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes; }
 
 }  // namespace
 
 ReservingFileSystem::ReservingFileSystem(FileSystem& base, const Layout& layout, SpareSegments& spares)
-    : base_(base), layout_(layout), spares_(spares) {
+    : base_(base),
+      layout_(layout),
+      spares_(spares),
+      transaction_bytes_(base.GetSpace(layout.directory).transaction_bytes) {
   if (const auto file = File::Open(layout.reserve()); file.ok()) {
     reserve_file_ = *file;
-    reserve_bytes_ = reserve_file_->GetSize();
+    // A copy of the directory may have made it sparse.
+    if (reserve_file_->GetAllocatedBytes() < reserve_file_->GetSize()) std::ignore = base_.Resize(*reserve_file_, 0);
+    file_bytes_ = reserve_file_->GetSize();
   }
 }
 
@@ -51,21 +57,56 @@ Status ReservingFileSystem::RetryChange(uint64_t bytes, const Change& change, co
     const Status status = change();
     if (status.code() != StatusCode::kNoSpace) return status;
     const DiskSpace disk = base_.GetSpace(layout_.directory);
-    const bool has_free_blocks = disk.available_bytes >= bytes + kJournalBytes;
+    const bool has_free_blocks = disk.available_bytes >= bytes + kMaxMetadataBytes;
     // Another thread may have freed them since the failure, so only a second one suggests a quota.
     if (!std::exchange(had_free_blocks, has_free_blocks) && has_free_blocks) continue;
     if (has_free_blocks) ++quota_error_count_;
+    if (has_free_blocks && !is_at_quota_) ProbeQuota(bytes);
     ++no_space_count_;
     if (!release_space(disk)) return status;
   }
 }
 
 Status ReservingFileSystem::CreateEntry(const std::filesystem::path& path, const std::function<Status()>& create) {
-  return RetryChange(0, create, [&](const DiskSpace& disk) {
-    const bool lacks_blocks =
-        disk.available_bytes < kJournalBytes && (disk.total_inodes == 0 || disk.available_inodes != 0);
-    return lacks_blocks ? ReleaseBytes(kBlockBytes, GetKeptBytes(path)) : ReleaseInode();
+  uint64_t lent_bytes = 0;
+  const Status status = RetryChange(0, create, [&](const DiskSpace& disk) {
+    if (disk.total_inodes != 0 && disk.available_inodes == 0) return ReleaseInode();
+    // Under a quota, either may be lacking.
+    return LendBytes(lent_bytes, GetKeptBytes(path)) || (disk.available_bytes >= kMaxMetadataBytes && ReleaseInode());
   });
+  RefillReserve(lent_bytes);
+  return status;
+}
+
+Status ReservingFileSystem::Deallocate(const File& file, uint64_t offset, uint64_t size) {
+  uint64_t lent_bytes = 0;
+  const Status status = RetryChange(
+      0, [&] { return base_.Deallocate(file, offset, size); },
+      [&](const DiskSpace& /*disk*/) { return LendBytes(lent_bytes, GetKeptBytes(file.path())); });
+  RefillReserve(size + lent_bytes);
+  return status;
+}
+
+bool ReservingFileSystem::LendBytes(uint64_t& lent_bytes, uint64_t kept_bytes) {
+  if (lent_bytes >= kMaxMetadataBytes) return false;
+  const uint64_t bytes = RoundUpToBlock(std::max({kBlockBytes, transaction_bytes_ / 16, lent_bytes / 2}));
+  lent_bytes += bytes;
+  return ReleaseBytes(bytes, kept_bytes);
+}
+
+// The change may have lacked an inode or a descriptor instead.
+void ReservingFileSystem::ProbeQuota(uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  if (reserve_file_ == nullptr) return;
+  const Status status = base_.Allocate(*reserve_file_, file_bytes_ + RoundUpToBlock(std::max(bytes, kBlockBytes)));
+  if (status.code() == StatusCode::kNoSpace) is_at_quota_ = true;
+  std::ignore = base_.Resize(*reserve_file_, file_bytes_);
+}
+
+void ReservingFileSystem::RefillReserve(uint64_t bytes) {
+  if (bytes == 0 || released_bytes_ == 0) return;
+  const std::lock_guard lock(mutex_);
+  GrowReserve(file_bytes_ + std::min(RoundUpToBlock(bytes), released_bytes_.load()));
 }
 
 Status ReservingFileSystem::Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) {
@@ -76,8 +117,9 @@ Status ReservingFileSystem::Write(const File& file, uint64_t offset, std::span<c
     const uint64_t size = file.GetSize();
     const uint64_t missing_bytes =
         end > size ? RoundUpToBlock(end) - RoundUpToBlock(std::max(offset, size)) : RoundUpToBlock(end - offset);
-    const uint64_t max_bytes = std::max(RoundUpToBlock(reserve_bytes_ / kMinReleaseCount), 4 * kBlockBytes);
-    return ReleaseBytes(std::clamp(missing_bytes, kBlockBytes, max_bytes), GetKeptBytes(file.path()));
+    const uint64_t max_bytes = std::max(RoundUpToBlock(file_bytes_ / kMinReleaseCount), 4 * kBlockBytes);
+    return ReleaseBytes(std::clamp(missing_bytes, kBlockBytes, max_bytes),
+                        transaction_bytes_ + GetKeptBytes(file.path()));
   };
   return RetryChange(end - offset, [&] { return base_.Write(file, offset, parts); }, release_space);
 }
@@ -86,14 +128,13 @@ Status ReservingFileSystem::Remove(const std::filesystem::path& path) {
   if (released_bytes_ == 0) return base_.Remove(path);
   const Result<uint64_t> size = GetFileSize(path);
   const Status status = base_.Remove(path);
-  const std::lock_guard lock(mutex_);
-  if (size.ok()) GrowReserve(reserve_bytes_ + std::min(RoundUpToBlock(*size), released_bytes_.load()));
+  if (size.ok()) RefillReserve(*size);
   return status;
 }
 
 DiskSpace ReservingFileSystem::GetSpace(const std::filesystem::path& path) {
   DiskSpace disk = base_.GetSpace(path);
-  disk.available_bytes += reserve_bytes_;
+  disk.available_bytes = SubtractOrZero((is_at_quota_ ? 0 : disk.available_bytes) + file_bytes_, transaction_bytes_);
   return disk;
 }
 
@@ -105,19 +146,31 @@ void ReservingFileSystem::ResizeReserve(uint64_t size, bool holds_inodes) {
   const auto file = base_.CreateFile(layout_.reserve());
   if (!file.ok()) return;
   reserve_file_ = *file;
-  size = RoundUpToBlock(size);
+  size = RoundUpToBlock(size + transaction_bytes_);
   if (size < reserve_file_->GetSize()) std::ignore = base_.Resize(*reserve_file_, size);
-  reserve_bytes_ = reserve_file_->GetSize();
+  file_bytes_ = reserve_file_->GetSize();
   const uint64_t available_bytes = base_.GetSpace(layout_.directory).available_bytes / kBlockBytes * kBlockBytes;
-  GrowReserve(std::min(size, reserve_bytes_ + std::min(available_bytes, kMaxGrowthBytes)));
-  released_bytes_ = std::min(released_bytes_.load(), SubtractOrZero(size, reserve_bytes_));
+  GrowReserve(std::min(size, file_bytes_ + std::min(available_bytes, kMaxGrowthBytes)));
+  released_bytes_ = std::min(released_bytes_.load(), SubtractOrZero(size, file_bytes_));
+  if (file_bytes_ >= size) is_at_quota_ = false;
 }
 
 void ReservingFileSystem::GrowReserve(uint64_t size) {
-  if (size <= reserve_bytes_) return;
-  std::ignore = base_.Allocate(*reserve_file_, size);  // A failure may have allocated a part.
-  const uint64_t old_bytes = reserve_bytes_.exchange(reserve_file_->GetSize());
-  released_bytes_ = SubtractOrZero(released_bytes_ + old_bytes, reserve_bytes_);
+  const auto has_free_blocks = [this] {
+    return base_.GetSpace(layout_.directory).available_bytes >= kMaxMetadataBytes;
+  };
+  const uint64_t old_bytes = file_bytes_;
+  // An allocation that does not fit may take nothing.
+  for (uint64_t step_bytes = SubtractOrZero(size, old_bytes); file_bytes_ < size && step_bytes != 0;) {
+    const bool may_show_quota = step_bytes <= kBlockBytes && has_free_blocks();
+    const Status status = base_.Allocate(*reserve_file_, std::min(size, file_bytes_ + step_bytes));
+    file_bytes_ = reserve_file_->GetSize();
+    if (status.ok()) continue;
+    if (status.code() != StatusCode::kNoSpace) break;
+    if (may_show_quota && has_free_blocks()) is_at_quota_ = true;
+    step_bytes = step_bytes / (2 * kBlockBytes) * kBlockBytes;
+  }
+  released_bytes_ = SubtractOrZero(released_bytes_ + old_bytes, file_bytes_);
 }
 
 uint64_t ReservingFileSystem::GetKeptBytes(const std::filesystem::path& path) const {
@@ -132,9 +185,9 @@ bool ReservingFileSystem::ReleaseBytes(uint64_t bytes, uint64_t kept_bytes) {
   if (spares_.bytes() != 0 && spares_.Shrink(bytes).ok()) return true;
   const std::lock_guard lock(mutex_);
   if (KASKADE_PLANTED_BUG("release_whole_reserve")) bytes = UINT64_MAX;
-  bytes = std::min(bytes, SubtractOrZero(reserve_bytes_, kept_bytes));
-  if (bytes == 0 || !base_.Resize(*reserve_file_, reserve_bytes_ - bytes).ok()) return false;
-  reserve_bytes_ -= bytes;
+  bytes = std::min(bytes, SubtractOrZero(file_bytes_, kept_bytes));
+  if (bytes == 0 || !base_.Resize(*reserve_file_, file_bytes_ - bytes).ok()) return false;
+  file_bytes_ -= bytes;
   released_bytes_ += bytes;
   return true;
 }

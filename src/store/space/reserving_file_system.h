@@ -4,6 +4,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "store/disk/arithmetic.h"
 #include "store/journal/spare_segments.h"
 
 namespace kaskade {
@@ -24,13 +25,11 @@ class ReservingFileSystem final : public FileSystem {
   Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override;
   Status Rename(const std::filesystem::path& from, const std::filesystem::path& to) override;
   Status Remove(const std::filesystem::path& path) override;
-  // The reserve file counts as available.
+  // The reserve file counts as available. At a quota, nothing else does.
   DiskSpace GetSpace(const std::filesystem::path& path) override;
   Status Resize(const File& file, uint64_t size) override { return base_.Resize(file, size); }
   Status Allocate(const File& file, uint64_t size) override { return base_.Allocate(file, size); }
-  Status Deallocate(const File& file, uint64_t offset, uint64_t size) override {
-    return base_.Deallocate(file, offset, size);
-  }
+  Status Deallocate(const File& file, uint64_t offset, uint64_t size) override;
   Status Sync(const File& file) override { return base_.Sync(file); }
   Status SyncDirectory(const std::filesystem::path& path) override { return base_.SyncDirectory(path); }
 
@@ -39,7 +38,11 @@ class ReservingFileSystem final : public FileSystem {
   void ResizeReserve(uint64_t size, bool holds_inodes);
 
   // None of these waits for the disk.
-  uint64_t reserve_bytes() const { return reserve_bytes_; }
+  // The size of the reserve file, without the DiskSpace::transaction_bytes that it also holds.
+  uint64_t reserve_bytes() const { return SubtractOrZero(file_bytes_, transaction_bytes_); }
+  // Whether the file system has refused blocks that it reports as free, and the reserve file has not reached its size
+  // since. Only the growth of that file then shows what the store can write.
+  bool is_at_quota() const { return is_at_quota_; }
   // The number of changes that have found the file system full, whether or not the reserve has paid for them.
   uint64_t no_space_count() const { return no_space_count_; }
   // Those of them that failed twice although the file system reported enough free blocks, as under a quota.
@@ -51,25 +54,33 @@ class ReservingFileSystem final : public FileSystem {
  private:
   // Repeats `create`, which adds the directory entry `path`, while the reserve has an inode or a block for it.
   Status CreateEntry(const std::filesystem::path& path, const std::function<Status()>& create);
+  // Lends `lent_bytes` more of the reserve file to a change that needs free blocks only while it runs, up to a limit.
+  bool LendBytes(uint64_t& lent_bytes, uint64_t kept_bytes);
+  // Sets `is_at_quota_` unless the reserve file could grow by `bytes`, which the file system reports as free.
+  void ProbeQuota(uint64_t bytes);
+  // Returns up to `bytes` of what was released to the reserve file.
+  void RefillReserve(uint64_t bytes);
   // Repeats `change`, which writes `bytes`, while it fails with kNoSpace and `release_space` returns true.
   template <typename Change, typename Release>
   Status RetryChange(uint64_t bytes, const Change& change, const Release& release_space);
   // Returns the part of the reserve file that changes of `path` must leave.
   uint64_t GetKeptBytes(const std::filesystem::path& path) const;
-  // Frees up to `bytes`, and returns whether it has freed any.
+  // Frees up to `bytes`, leaving `kept_bytes` of the file, and returns whether it has freed any.
   bool ReleaseBytes(uint64_t bytes, uint64_t kept_bytes);
   bool ReleaseInode();
-  // Requires: `mutex_` is held, and `reserve_file_` is open.
+  // Takes as much of the growth to `size` as it can get. Requires: `mutex_` is held, and `reserve_file_` is open.
   void GrowReserve(uint64_t size);
 
   FileSystem& base_;
   const Layout& layout_;
   SpareSegments& spares_;
-  std::atomic<uint64_t> reserve_bytes_ = 0;
+  const uint64_t transaction_bytes_;
+  std::atomic<uint64_t> file_bytes_ = 0;
   std::atomic<uint64_t> released_bytes_ = 0;  // That the reserve file has yet to get back.
   std::atomic<uint64_t> blob_kept_bytes_ = 0;
   std::atomic<uint64_t> no_space_count_ = 0;
   std::atomic<uint64_t> quota_error_count_ = 0;
+  std::atomic<bool> is_at_quota_ = false;
   std::mutex mutex_;
   std::shared_ptr<File> reserve_file_;
 };

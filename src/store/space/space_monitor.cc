@@ -29,6 +29,7 @@ constexpr uint64_t kMaxInodeSavingFileBytes = 32 * kMebibyte;
 constexpr double kHeadroomCheckpointCount = 10;
 constexpr Duration kHeadroomHalfLife = 20s;
 constexpr Duration kNoSpaceHoldTime = 1s;
+constexpr Duration kQuotaHoldTime = 1h;
 constexpr Duration kPauseHoldTime = 1s;
 constexpr uint64_t kMinMaintenanceBytes = 2 * kMebibyte;  // Unless the store is tiny.
 constexpr uint64_t kMinSalvageBytes = 6 * kMebibyte;
@@ -76,7 +77,8 @@ uint64_t SpaceMonitor::GetCredit(SpaceUse use) const {
   // Unlike the capacity, the end of the file system cannot be passed. Its last bytes are for no-ops.
   constexpr uint64_t kJournalBytes = ReservingFileSystem::kJournalBytes;
   const uint64_t kept_bytes = use == SpaceUse::kDelete ? kJournalBytes / 2 : kJournalBytes * 3 / 2;
-  const uint64_t bytes = std::min(ComputeCredit(use, GetFreeBytes(), reserve_bytes_, maintenance_bytes_),
+  const int64_t free_bytes = GetFreeBytes() - static_cast<int64_t>(use == SpaceUse::kRetention ? 0 : uncertain_bytes_);
+  const uint64_t bytes = std::min(ComputeCredit(use, free_bytes, reserve_bytes_, maintenance_bytes_),
                                   SubtractOrZero(disk_available_bytes_, CountUnmeasuredBytes() + kept_bytes));
   // The merge that drops the purged tombstones may need that much.
   return use == SpaceUse::kRetention ? SubtractOrZero(bytes, state_.index.directory().file_bytes()) : bytes;
@@ -154,7 +156,7 @@ void SpaceMonitor::Poll(TimePoint now) {
     used_bytes_at_disk_full_ = disk_full ? std::optional(used_bytes_) : std::nullopt;
   }
   MeasureWriteRate(now);
-  MeasureSpace();
+  MeasureSpace(now);
   UpdateSpaceState(now);
   MeasureHeadroom(now);
   LimitSpareSegments();
@@ -176,8 +178,10 @@ void SpaceMonitor::MeasureWriteRate(TimePoint now) {
   if (size > rate_segment_bytes_ || size < rate_segment_bytes_ / 4) rate_segment_bytes_ = size;
 }
 
-void SpaceMonitor::MeasureSpace() {
+void SpaceMonitor::MeasureSpace(TimePoint now) {
   StoreContext& context = state_.context;
+  if (context.file_system.is_at_quota()) quota_end_time_ = now + kQuotaHoldTime;
+  has_quota_ = now < quota_end_time_;
   const DiskSpace disk = context.file_system.GetSpace(context.layout.directory);
   uint64_t capacity_bytes = disk.total_bytes;
   disk_available_bytes_ = SubtractOrZero(
@@ -188,7 +192,7 @@ void SpaceMonitor::MeasureSpace() {
   }
   capacity_bytes_ = capacity_bytes;
   // On a disk that another program has filled, a small store's reserve file must still give credit to records.
-  reserve_bytes_ = std::min(ComputeReserveBytes(capacity_bytes, used_bytes_),
+  reserve_bytes_ = std::min(ComputeReserveBytes(has_quota_ ? used_bytes_ : capacity_bytes, used_bytes_),
                             std::max(kMebibyte, (used_bytes_ + disk_available_bytes_) / 16));
   // Unlike the capacity, the end of the file system cannot be passed for the moment of a merge or a collection.
   // A salvage writes the whole index again before it frees the damaged one. A store that is mostly index would lose
@@ -200,9 +204,12 @@ void SpaceMonitor::MeasureSpace() {
   // A store that has only its reserve file is full, however large that is.
   const uint64_t surplus_bytes = SubtractOrZero(context.file_system.reserve_bytes(), GetMaxReserveFileBytes());
   free_bytes_ = static_cast<int64_t>(disk_available_bytes_ - maintenance_bytes_ - surplus_bytes);
+  const uint64_t unreserved_bytes = SubtractOrZero(disk.available_bytes, context.file_system.reserve_bytes());
+  const int64_t certain_bytes = free_bytes_ - static_cast<int64_t>(has_quota_ ? unreserved_bytes : 0);
   if (capacity_bytes < disk.total_bytes) {
     free_bytes_ = std::min(free_bytes_, static_cast<int64_t>(capacity_bytes - used_bytes_));
   }
+  uncertain_bytes_ = std::max<int64_t>(free_bytes_ - certain_bytes, 0);
   free_bytes_ -= static_cast<int64_t>(state_.CountPendingIndexBytes());
   available_bytes_ = std::max<int64_t>(free_bytes_, 0);
   pause_level_ = std::max(pause_level_, ComputePauseLevel());
@@ -227,7 +234,7 @@ void SpaceMonitor::MeasureSpace() {
   }
   MeasureInodes(disk);
   state_.journal->set_segment_bytes(segment_bytes_);
-  ResizeReserveFile(disk);
+  ResizeReserveFile(now, disk);
 }
 
 void SpaceMonitor::MeasureInodes(const DiskSpace& disk) {
@@ -242,7 +249,7 @@ void SpaceMonitor::MeasureInodes(const DiskSpace& disk) {
 }
 
 void SpaceMonitor::UpdateSpaceState(TimePoint now) {
-  // A quota does not show in the measurement, but only in failed writes.
+  // A quota of inodes and a lack of descriptors do not show in the measurement, but only in failed changes.
   const ReservingFileSystem& file_system = state_.context.file_system;
   measured_no_space_count_ = file_system.no_space_count();
   const uint64_t quota_error_count = file_system.quota_error_count();
@@ -326,17 +333,20 @@ void SpaceMonitor::LimitSpareSegments() {
 
 // On a disk that another program fills, the file is all that the store has: it is then full, and has all its other
 // credits. A small store holds less, but enough to collect one segment and to commit the checkpoint that deletes it.
-void SpaceMonitor::ResizeReserveFile(const DiskSpace& disk) {
+void SpaceMonitor::ResizeReserveFile(TimePoint now, const DiskSpace& disk) {
   StoreContext& context = state_.context;
   context.file_system.KeepBytes(maintenance_bytes_);
   const uint64_t min_bytes = 2 * (segment_bytes_ + std::min(state_.totals.change_index_bytes, state_.max_change_bytes));
   // The maintenance reserve is no part of a configured capacity.
   const uint64_t size =
-      std::min(capacity_bytes_ < disk.total_bytes ? reserve_bytes_ * 3 / 4 : GetMaxReserveFileBytes(),
-               maintenance_bytes_ + ReservingFileSystem::kJournalBytes + min_bytes + used_bytes_ / 16);
+      has_quota_ ? GetMaxReserveFileBytes()
+                 : std::min(capacity_bytes_ < disk.total_bytes ? reserve_bytes_ * 3 / 4 : GetMaxReserveFileBytes(),
+                            maintenance_bytes_ + ReservingFileSystem::kJournalBytes + min_bytes + used_bytes_ / 16);
   reserve_file_bytes_ = size;
   const uint64_t actual_size = context.file_system.reserve_bytes();
-  const bool grows = actual_size < size * 15 / 16 && disk.available_bytes > actual_size;
+  // Only an attempt to grow it shows whether a quota has room.
+  const bool probes_quota = context.file_system.is_at_quota() || (now < no_space_end_time_ && actual_size < size);
+  const bool grows = probes_quota || (actual_size < size * 15 / 16 && disk.available_bytes > actual_size);
   // A surplus is safer in the file while another program takes all free space.
   const bool shrinks = actual_size > std::min(2 * size, GetMaxReserveFileBytes() + reserve_bytes_ / 8) &&
                        disk.available_bytes > actual_size + reserve_bytes_ / 8;

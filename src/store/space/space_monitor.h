@@ -78,11 +78,14 @@ class SpaceMonitor {
   // `available_bytes` at this moment. Negative if the maintenance reserve is in use or the capacity is exceeded.
   int64_t GetFreeBytes() const;
   int64_t GetFloorBytes() const { return static_cast<int64_t>(reserve_bytes_ / 4); }
-  uint64_t GetMaxReserveFileBytes() const { return maintenance_bytes_ + reserve_bytes_ * 3 / 4; }
+  // Under a quota it also holds the credit of new payloads.
+  uint64_t GetMaxReserveFileBytes() const {
+    return maintenance_bytes_ + (has_quota_ ? 2 * reserve_bytes_ : reserve_bytes_ * 3 / 4);
+  }
   // Returns the free bytes at which the writes that start now must wait for the background work.
   int64_t ComputePauseLevel() const;
   void MeasureWriteRate(TimePoint now);
-  void MeasureSpace();
+  void MeasureSpace(TimePoint now);
   void MeasureInodes(const DiskSpace& disk);
   void UpdateSpaceState(TimePoint now);
   // Whether deletes may have left garbage that only a checkpoint finds, since the store came to use its reserve.
@@ -90,7 +93,7 @@ class SpaceMonitor {
   bool HasGarbage() const;
   void MeasureHeadroom(TimePoint now);
   void LimitSpareSegments();
-  void ResizeReserveFile(const DiskSpace& disk);
+  void ResizeReserveFile(TimePoint now, const DiskSpace& disk);
 
   StoreState& state_;
   const std::function<Usage()> get_usage_;
@@ -101,6 +104,9 @@ class SpaceMonitor {
   uint64_t measured_no_space_count_ = 0;
   uint64_t measured_quota_error_count_ = 0;
   TimePoint no_space_end_time_;  // Until then, the store is full because a write has failed.
+  TimePoint quota_end_time_;
+  bool has_quota_ = false;        // The store has recently been at a quota, and may be close to it.
+  uint64_t uncertain_bytes_ = 0;  // The part of `free_bytes_` that this quota may refuse.
   Generation measured_generation_ = 0;
   uint64_t measured_segment_bytes_ = 0;              // SegmentTable::written_bytes.
   uint64_t measured_index_bytes_ = 0;                // StoreState::accepted_index_bytes.

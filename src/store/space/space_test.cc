@@ -176,6 +176,26 @@ TEST_F(SpaceTest, ReserveFileServesDeletesWhenAnotherProgramFillsDisk) {
   EXPECT_GT(file_system->failure_count, 0);
 }
 
+TEST_F(SpaceTest, PutsStayRefusedAtAQuotaAndDeletesEndThat) {
+  const auto file_system = std::make_shared<SmallFileSystem>(options_.directory);
+  file_system->hides_failures = true;
+  file_system->total_bytes = 24 << 20;
+  options_.file_system = file_system;
+  Reopen();
+  uint64_t key_count = 0;
+  // The first rounds may find space that the reserve file has given up.
+  for (int round = 0; round < 20; ++round) {
+    while (store_->HasCredit(SpaceUse::kNewPayload)) Put(key_count++);
+    store_.Sync();
+    const TimePoint end_time = std::chrono::steady_clock::now() + 50ms;
+    store_.SkipTime(2s);
+    while (std::chrono::steady_clock::now() < end_time) store_.Poll();
+  }
+  EXPECT_GT(key_count * kPayloadSize, 16 << 20);
+  EXPECT_GT(*GetFileSize(GetLayout().reserve()), 2 << 20);
+  ExpectDeletesToFreeSpace(key_count);
+}
+
 // The other program takes all free space before half of the store's allocations, also before those that it repeats.
 class ContendedFileSystem : public SmallFileSystem {
  public:
