@@ -5,7 +5,6 @@ import time
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
 from s3.endpoint import run_gateway
 
 VERSION_COUNT = 2000
@@ -23,7 +22,7 @@ def count_versions(s3):
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("each due version starts an action that deletes all older ones"))
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_each_expired_version_takes_few_log_entries(start_cluster, has_trigger):
     """The control spreads the versions over many keys."""
     cluster, key_count = start_cluster(nodes=3, groups=1, s3=True), 1 if has_trigger else VERSION_COUNT // 2
@@ -37,4 +36,4 @@ def test_each_expired_version_takes_few_log_entries(start_cluster, has_trigger):
         s3.put_bucket_lifecycle_configuration(Bucket="state", LifecycleConfiguration={"Rules": [RULE]})
         wait_until(lambda: count_versions(s3) == key_count, "the noncurrent versions expire")
         entry_count = put_version(s3, "probe") - log_indexes[-1]
-    assert_promise(entry_count <= 3 * (VERSION_COUNT - key_count), entry_count)
+    assert entry_count <= 3 * (VERSION_COUNT - key_count)

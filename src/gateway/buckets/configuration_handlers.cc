@@ -74,8 +74,12 @@ Task<HttpResponse> HandlePutBucketLifecycle(Context& context) {
   Executor& executor = context.storage.GetExecutor();
   const std::string text = co_await context.body.ReadDocument(executor);
   const std::string revision = executor.GenerateRandomHex(LifecycleConfiguration::kRevisionSize / 2);
-  const std::string document = LifecycleConfiguration::Parse(text, revision).FormatDocument();
-  co_return co_await WriteBucketDocument(context, kLifecycleDocument, document, 200);
+  LifecycleConfiguration configuration = LifecycleConfiguration::Parse(text, revision);
+  configuration.SetMinimumSizeOption(context.request.FindHeader(kMinimumSizeHeader));
+  HttpResponse response =
+      co_await WriteBucketDocument(context, kLifecycleDocument, configuration.FormatDocument(), 200);
+  configuration.AddMinimumSizeHeader(response);
+  co_return response;
 }
 
 Task<HttpResponse> HandleDeleteBucketLifecycle(Context& context) {

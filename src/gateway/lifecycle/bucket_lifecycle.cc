@@ -30,7 +30,7 @@ class BucketLifecycle {
   // Adds one rule for each kind of action and age.
   static void AddRules(const std::shared_ptr<BucketLifecycle>& lifecycle, std::vector<DelayedRule>& rules) {
     const Bucket& bucket = lifecycle->bucket_;
-    const auto add_rules = [&](std::string_view native_prefix, auto find_days, Action action, size_t cost) {
+    const auto add_rules = [&](std::string_view native_prefix, auto find_days, auto action, size_t cost) {
       std::map<uint32_t, std::vector<std::string>> prefixes_by_days;
       for (const LifecycleRule& rule : lifecycle->configuration_.rules) {
         const std::optional<uint32_t> days = std::invoke(find_days, rule);
@@ -40,11 +40,13 @@ class BucketLifecycle {
                                           (native_prefix == kObjectPrefix ? prefix : EncodeSortableKey(prefix)));
       }
       for (auto& [days, prefixes] : prefixes_by_days) {
-        const auto run_action = [lifecycle, action, days](ObjectInfo info) {
-          return std::invoke(action, *lifecycle, days, std::move(info));
-        };
         rules.push_back(
-            {lifecycle->configuration_.revision, days * lifecycle->day_length_, std::move(prefixes), run_action, cost});
+            {lifecycle->configuration_.revision, days * lifecycle->day_length_, std::move(prefixes), {}, cost});
+        if constexpr (std::is_same_v<decltype(action), Action>) {
+          rules.back().action = std::bind_front(action, lifecycle, days);
+        } else {
+          rules.back().batch_action = std::bind_front(action, lifecycle, days);
+        }
       }
     };
     add_rules(kObjectPrefix, &LifecycleRule::expiration_days, &BucketLifecycle::ExpireCurrentVersion, 1);
@@ -76,15 +78,18 @@ class BucketLifecycle {
       co_await ExpireObject(storage_, buckets_, permission_, std::move(object));
   }
 
-  // Every version that is older than `successor` has been noncurrent since that was written.
-  Task<> ExpireOlderVersions(uint32_t days, ObjectInfo successor) {
-    const std::string key = VersionKeys::ParseName(successor.key).second;
-    const VersionKeys keys(bucket_, key);
-    const std::function<bool(const ObjectInfo&)> is_due = [&](const ObjectInfo& version) {
-      return IsDue(&LifecycleRule::noncurrent_days, days, key, version);
-    };
-    if (const bool is_current = co_await permission_.IsCurrent(); is_current)
-      co_await DeleteOlderVersions(storage_, permission_, keys, std::move(successor), is_due);
+  // Every version that is older than one of `successors` has been noncurrent since that was written.
+  Task<> ExpireOlderVersions(uint32_t days, std::vector<ObjectInfo> successors) {
+    std::map<std::string, std::vector<ObjectInfo>> successors_by_key;  // Several keys may have one hash.
+    for (ObjectInfo& successor : successors)
+      successors_by_key[VersionKeys::ParseName(successor.key).second].push_back(std::move(successor));
+    for (auto& item : successors_by_key) {
+      const VersionKeys keys(bucket_, item.first);
+      const std::function<bool(const ObjectInfo&)> is_due = [&](const ObjectInfo& version) {
+        return IsDue(&LifecycleRule::noncurrent_days, days, item.first, version);
+      };
+      co_await DeleteOlderVersions(storage_, permission_, keys, std::move(item.second), is_due);
+    }
   }
 
   Task<> ExpireMarker(uint32_t /*days*/, ObjectInfo guard) {

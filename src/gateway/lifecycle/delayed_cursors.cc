@@ -1,6 +1,7 @@
 #include "gateway/lifecycle/delayed_cursors.h"
 
-#include <deque>
+#include <array>
+#include <ranges>
 
 #include "base/instrumentation.h"
 #include "base/log.h"
@@ -12,8 +13,8 @@ namespace kaskade::gateway {
 namespace {
 
 constexpr size_t kMaxTurnCount = 4;   // At once.
-constexpr size_t kMaxPageCount = 8;   // At once in one turn.
-constexpr size_t kMaxTurnCost = 256;  // Of the actions that run at once in one turn.
+constexpr size_t kMaxPageCount = 8;   // At once in one queue of a turn.
+constexpr size_t kMaxTurnCost = 256;  // Of the actions that run at once on those pages.
 // For the engine's own requests, so that an unavailable group does not hold up the others.
 constexpr Duration kStepTimeout = 5s;
 
@@ -83,7 +84,7 @@ Task<> DelayedCursors::RunTurnIfDue(Range& range) {
   if (const bool is_due = co_await LoadIfDue(range); !is_due) co_return;
   const std::shared_ptr<const RuleTable> table = co_await LoadRules();
   range.state->SetGroups(*groups);
-  range.state->SetRules(table->keys, table->is_complete);
+  range.state->SetRules(table->keys, table->is_complete, range.lagging_rules);
   co_await AddCheckpoint(range, *groups);
   if (const bool has_turn = co_await SaveState(range); !has_turn) co_return;
   ++counters_.turn_count;
@@ -167,7 +168,8 @@ Task<bool> DelayedCursors::SaveState(Range& range) {
   co_return version->has_value();
 }
 
-std::vector<DelayedCursors::CursorRun> DelayedCursors::PlanCursors(const RangeState& state, const RuleTable& table) {
+std::vector<DelayedCursors::CursorRun> DelayedCursors::PlanCursors(const Range& range, const RuleTable& table) {
+  const RangeState& state = *range.state;
   std::vector<CursorRun> runs;
   for (size_t index = 0; index < state.cursors.size(); ++index) {
     const RangeState::Cursor& cursor = state.cursors[index];
@@ -175,39 +177,64 @@ std::vector<DelayedCursors::CursorRun> DelayedCursors::PlanCursors(const RangeSt
         state.FindCheckpoint(KASKADE_PLANTED_BUG("s3_expiry_trusts_wall_clocks") ? 0 : cursor.age_us);
     if (!checkpoint) continue;
     CursorRun run{.cursor_index = index, .checkpoint_index = *checkpoint, .age_us = cursor.age_us};
-    size_t known_count = 0;
     for (const uint64_t fingerprint : cursor.fingerprints) {
       const auto found = table.rules.find({cursor.age_us, fingerprint});
       if (found == table.rules.end()) break;
       run.matcher.AddRule(found->second);
-      ++known_count;
+      run.usage.try_emplace(&found->second, RuleUsage{found->first});
+      run.is_lagging |= range.lagging_rules.contains(found->first);
     }
-    if (known_count != cursor.fingerprints.size()) continue;
+    if (run.usage.size() != cursor.fingerprints.size()) continue;
     run.filter = run.matcher.MakeFilter();
     runs.push_back(std::move(run));
   }
   return runs;
 }
 
-// All cursors of all groups take turns, a page at a time. The state is saved before other gateways find it due.
+std::set<RuleKey> DelayedCursors::FindLaggingRules(const std::vector<CursorRun>& cursors) const {
+  std::set<RuleKey> rules;
+  for (const CursorRun& cursor : cursors) {
+    std::pair<Duration, RuleKey> slowest;
+    for (const auto& [rule, usage] : cursor.usage) {
+      if (usage.has_failed || (cursor.is_lagging && cursor.is_unfinished)) rules.insert(usage.key);
+      slowest = std::max(slowest, {usage.action_time, usage.key});
+    }
+    if (cursor.is_unfinished && slowest.first >= GetTurnLength()) rules.insert(slowest.second);
+  }
+  if (!rules.empty()) KASKADE_COVER("s3_rule_is_lagging");
+  return rules;
+}
+
+// The state is saved before other gateways find it due.
 Task<bool> DelayedCursors::AdvanceCursors(Range& range, const std::vector<FeedGroup>& groups, const RuleTable& table) {
-  const std::vector<CursorRun> cursors = PlanCursors(*range.state, table);
-  std::deque<GroupRun> queue;
+  std::vector<CursorRun> cursors = PlanCursors(range, table);
+  std::array<std::deque<GroupRun>, 2> queues;  // The second is for the lagging cursors, whose pages are slow.
   for (size_t index = 0; index < groups.size(); ++index) {
     RangeState::Group& group = range.state->groups[index];
-    for (const CursorRun& cursor : cursors) {
+    for (CursorRun& cursor : cursors) {
       const LogIndex next_index = group.cursor_indexes[cursor.cursor_index];
       if (next_index >= group.positions[cursor.checkpoint_index].index) continue;
-      queue.push_back({&cursor, groups[index].group, &group, next_index});
+      queues.at(cursor.is_lagging ? 1 : 0).push_back({&cursor, groups[index].group, &group, next_index});
     }
   }
-  if (queue.empty()) co_return false;
+  const TimePoint end_time = GetTime() + GetTurnLength();
+  bool has_acted = false;
+  co_await RunBoth(storage_.GetExecutor(), RunPages(queues[0], end_time, has_acted),
+                   RunPages(queues[1], end_time, has_acted));
+  for (const GroupRun& run : queues | std::views::join) {
+    run.cursor->is_unfinished = true;
+    // A run with a failure would start at the same record again, so it waits for the next pass.
+    range.has_backlog |= !run.has_failed;
+  }
+  range.lagging_rules = FindLaggingRules(cursors);
+  co_return has_acted;
+}
+
+Task<> DelayedCursors::RunPages(std::deque<GroupRun>& queue, TimePoint end_time, bool& has_acted) {
+  if (queue.empty()) co_return;
   const size_t first_index = std::stoul(storage_.GetExecutor().GenerateRandomHex(4), nullptr, 16) % queue.size();
   std::ranges::rotate(queue, queue.begin() + static_cast<ptrdiff_t>(first_index));
-
-  const TimePoint end_time = GetTime() + (options_.interval / 4);
   size_t running_count = 0;
-  bool has_acted = false;
   const auto run_pages = [&](size_t /*worker*/) -> Task<> {
     while (!queue.empty() && GetTime() < end_time) {
       GroupRun run = queue.front();
@@ -219,13 +246,10 @@ Task<bool> DelayedCursors::AdvanceCursors(Range& range, const std::vector<FeedGr
     }
   };
   co_await RunConcurrently(storage_.GetExecutor(), std::min(queue.size(), kMaxPageCount), run_pages);
-  // A run with a failure would start at the same record again, so it waits for the next pass.
-  range.has_backlog = !std::ranges::all_of(queue, &GroupRun::has_failed);
-  co_return has_acted;
 }
 
 Task<bool> DelayedCursors::RunPage(GroupRun& run, size_t max_cost, bool& has_acted) {
-  const CursorRun& cursor = *run.cursor;
+  CursorRun& cursor = *run.cursor;
   const FeedQuery query{run.group, run.next_index, run.state->positions[cursor.checkpoint_index]};
   const std::optional<FeedPage> page = co_await ReadPage(query, options_.page_size, cursor.filter);
   if (!page || page->lineage != run.state->lineage) co_return false;
@@ -233,41 +257,68 @@ Task<bool> DelayedCursors::RunPage(GroupRun& run, size_t max_cost, bool& has_act
     return !IsOldByWallClock(record, *page, cursor.age_us) && !cursor.matcher.FindRules(record.key).empty();
   });
   const bool is_all_old = first_young == page->records.end();
-  run.next_index = std::max(run.next_index, is_all_old ? page->through_index : first_young->position.index - 1);
-  LogIndex handled_index = run.next_index;
-  const auto handle_record = [&](size_t index) -> Task<> {
-    const kaskade::ObjectRecord& record = page->records[index];
-    has_acted = true;
-    const bool has_succeeded = co_await RunActions(cursor.matcher, record);
-    if (!has_succeeded) handled_index = std::min(handled_index, record.position.index - 1);
+  const LogIndex old_index =
+      std::max(run.next_index, is_all_old ? page->through_index : first_young->position.index - 1);
+  std::vector<ActionCall> calls = PlanActions(cursor.matcher, {page->records.begin(), first_young});
+  has_acted |= !calls.empty();
+  run.next_index = old_index;
+  LogIndex handled_index = old_index;
+  const TimePoint end_time = GetTime() + GetTurnLength();
+  const auto run_call = [&](size_t index) -> Task<> {
+    const LogIndex previous_index = calls[index].first_index - 1;
+    bool has_succeeded = false;
+    if (GetTime() >= end_time && calls[index].first_index != calls.front().first_index) {
+      run.next_index = std::min(run.next_index, previous_index);
+    } else {
+      has_succeeded = co_await RunAction(calls[index], cursor.usage.at(calls[index].rule));
+    }
+    if (!has_succeeded) handled_index = std::min(handled_index, previous_index);
   };
   const size_t concurrency = std::max<size_t>(max_cost / cursor.matcher.GetMaxCost(), 1);
-  co_await RunConcurrently(storage_.GetExecutor(), first_young - page->records.begin(), handle_record, concurrency);
+  co_await RunConcurrently(storage_.GetExecutor(), calls.size(), run_call, concurrency);
   if (!run.has_failed) run.state->cursor_indexes[cursor.cursor_index] = handled_index;
   run.has_failed |= handled_index != run.next_index;
-  co_return is_all_old && page->is_truncated;
+  co_return run.next_index != old_index || (is_all_old && page->is_truncated);
 }
 
-Task<bool> DelayedCursors::RunActions(const RuleMatcher& matcher, const kaskade::ObjectRecord& record) {
-  const Result<ObjectInfo> info = MakeObjectInfo(record.key, record);
-  if (!info.ok()) {
-    RecordFailure(fmt::format("{:?} is skipped: {}", record.key, info.status().message()));
-    co_return true;
-  }
-  bool has_succeeded = true;
-  for (const DelayedRule* rule : matcher.FindRules(record.key)) {
-    if (IsCancelled()) co_return false;
-    const TimePoint start_time = action_limiter_.GetAdmissionTime();
-    action_limiter_.ChargeCost(GetTime(), Duration(1s) * rule->cost / options_.max_cost_per_s);
-    if (start_time > GetTime()) co_await storage_.SleepUntil(start_time);
-    try {
-      co_await rule->action(*info);
-      ++counters_.action_count;
-    } catch (const S3Error& error) {
-      RecordFailure(fmt::format("the action for {:?} will be repeated: {}", record.key, error.what()));
-      has_succeeded = false;
+std::vector<DelayedCursors::ActionCall> DelayedCursors::PlanActions(const RuleMatcher& matcher,
+                                                                    std::span<const kaskade::ObjectRecord> records) {
+  std::vector<ActionCall> calls;
+  std::map<std::pair<const DelayedRule*, uint64_t>, size_t> batch_indexes;  // Into `calls`, by rule and hash.
+  for (const kaskade::ObjectRecord& record : records) {
+    const Result<ObjectInfo> info = MakeObjectInfo(record.key, record);
+    if (!info.ok()) {
+      RecordFailure(fmt::format("{:?} is skipped: {}", record.key, info.status().message()));
+      continue;
+    }
+    for (const DelayedRule* rule : matcher.FindRules(record.key)) {
+      size_t index = calls.size();
+      if (rule->batch_action) index = batch_indexes.try_emplace({rule, GetKeyHash(record.key)}, index).first->second;
+      if (index == calls.size()) calls.push_back({.rule = rule, .first_index = record.position.index});
+      calls[index].objects.push_back(*info);
     }
   }
+  return calls;
+}
+
+Task<bool> DelayedCursors::RunAction(const ActionCall& call, RuleUsage& usage) {
+  if (IsCancelled()) co_return false;
+  const DelayedRule& rule = *call.rule;
+  const TimePoint admission_time = action_limiter_.GetAdmissionTime();
+  action_limiter_.ChargeCost(GetTime(), Duration(1s) * rule.cost * call.objects.size() / options_.max_cost_per_s);
+  if (admission_time > GetTime()) co_await storage_.SleepUntil(admission_time);
+  const TimePoint start_time = GetTime();
+  bool has_succeeded = true;
+  try {
+    Task<> action = rule.batch_action ? rule.batch_action(call.objects) : rule.action(call.objects.front());
+    co_await action;
+    counters_.action_count += call.objects.size();
+  } catch (const S3Error& error) {
+    RecordFailure(fmt::format("the action for {:?} will be repeated: {}", call.objects.front().key, error.what()));
+    has_succeeded = false;
+  }
+  usage.action_time += GetTime() - start_time;
+  usage.has_failed |= !has_succeeded;
   co_return has_succeeded;
 }
 

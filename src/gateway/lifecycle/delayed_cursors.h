@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 
 #include "base/rate_limiter.h"
@@ -34,6 +35,9 @@ struct DelayedCursorCounters {
 //
 // An action needs two independent proofs of a version's age: a checkpoint of the range's monotonic clock, and the wall
 // clocks of the nodes.
+//
+// Rules of one age share a cursor. A rule is lagging if an action of it has failed, or if it has kept its cursor from
+// the checkpoint. It then continues on a cursor of its own until it has caught up.
 class DelayedCursors {
  public:
   // It throws nothing.
@@ -60,6 +64,7 @@ class DelayedCursors {
     // Kept after a turn. It is ahead of the stored one if full disks refuse its update.
     std::optional<RangeState> state;
     bool has_backlog = false;
+    std::set<RuleKey> lagging_rules;  // As of this gateway's last turn.
   };
 
   struct RuleTable {
@@ -69,6 +74,13 @@ class DelayedCursors {
     TimePoint expiry_time;
   };
 
+  // What the actions of one rule have done during one turn.
+  struct RuleUsage {
+    RuleKey key;
+    Duration action_time{};  // The sum of their durations.
+    bool has_failed = false;
+  };
+
   // One cursor during one turn.
   struct CursorRun {
     size_t cursor_index = 0;
@@ -76,11 +88,21 @@ class DelayedCursors {
     uint64_t age_us = 0;
     RuleMatcher matcher;
     FeedFilter filter;
+    bool is_lagging = false;
+    bool is_unfinished = false;  // The turn has ended before some group was handled through the checkpoint.
+    std::map<const DelayedRule*, RuleUsage> usage;  // For each of its rules.
+  };
+
+  // One call of a rule's action.
+  struct ActionCall {
+    const DelayedRule* rule = nullptr;
+    std::vector<ObjectInfo> objects;
+    LogIndex first_index = 0;
   };
 
   // One cursor in one group during one turn.
   struct GroupRun {
-    const CursorRun* cursor = nullptr;
+    CursorRun* cursor = nullptr;
     GroupId group = 0;
     RangeState::Group* state = nullptr;
     LogIndex next_index = 0;  // It goes on past a failed action, while the stored cursor stays.
@@ -95,15 +117,22 @@ class DelayedCursors {
   Task<> AddCheckpoint(Range& range, const std::vector<FeedGroup>& groups);
   // Returns false if another gateway has taken the turn.
   Task<bool> SaveState(Range& range);
-  static std::vector<CursorRun> PlanCursors(const RangeState& state, const RuleTable& table);
+  static std::vector<CursorRun> PlanCursors(const Range& range, const RuleTable& table);
+  std::set<RuleKey> FindLaggingRules(const std::vector<CursorRun>& cursors) const;
   // Returns whether it has run an action.
   Task<bool> AdvanceCursors(Range& range, const std::vector<FeedGroup>& groups, const RuleTable& table);
-  // Handles the next page. Returns whether another one should follow.
+  // Lets the runs take turns until `end_time`, and leaves the unfinished ones in `queue`.
+  Task<> RunPages(std::deque<GroupRun>& queue, TimePoint end_time, bool& has_acted);
+  // Handles the next page, or as much of it as the time of a turn allows. Returns whether another one should follow.
   Task<bool> RunPage(GroupRun& run, size_t max_cost, bool& has_acted);
-  Task<bool> RunActions(const RuleMatcher& matcher, const kaskade::ObjectRecord& record);
+  // The result is ordered by `first_index`.
+  std::vector<ActionCall> PlanActions(const RuleMatcher& matcher, std::span<const kaskade::ObjectRecord> records);
+  // Returns whether it has succeeded.
+  Task<bool> RunAction(const ActionCall& call, RuleUsage& usage);
   Task<std::optional<FeedPage>> ReadPage(FeedQuery query, uint32_t limit, FeedFilter filter);
   void RecordFailure(std::string_view description);
   bool IsCancelled() const { return scope_ != nullptr && scope_->IsCancelled(); }
+  Duration GetTurnLength() const { return options_.interval / 4; }
   TimePoint GetTime() const { return storage_.GetExecutor().ReadClock().now; }
 
   Storage& storage_;

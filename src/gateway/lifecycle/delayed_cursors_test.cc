@@ -36,21 +36,28 @@ class DelayedCursorsTest : public testing::Test {
     return std::exchange(visited_keys_, {});
   }
 
+  size_t CountCursors() const {
+    const Bytes payload = client_.objects.at(std::string(kRangeStatePrefix) + "000").data;
+    return RangeState::Parse(payload.view()).value().cursors.size();
+  }
+
   void SetUp() override { gateways_.push_back(MakeCursors()); }
 
   FakeClient client_;
   Storage storage_{client_, client_};
   DelayedRules rules_;
   std::string failing_key_;
+  std::string slow_prefix_ = "slow/";  // Each of its actions takes a whole turn.
   std::vector<std::unique_ptr<DelayedCursors>> gateways_;
 
  private:
   Task<DelayedRules> LoadRules() { co_return rules_; }
 
   Task<> Visit(ObjectInfo info) {
-    if (info.key == failing_key_) throw S3Error(kServiceUnavailable, "injected");
+    if (info.key.starts_with(slow_prefix_))
+      co_await storage_.SleepUntil(client_.ReadClock().now + kOptions.interval / 4);
+    if (!failing_key_.empty() && info.key.starts_with(failing_key_)) throw S3Error(kServiceUnavailable, "injected");
     visited_keys_.push_back(info.key);
-    co_return;
   }
 
   std::vector<std::string> visited_keys_;
@@ -74,8 +81,7 @@ TEST_F(DelayedCursorsTest, NewRuleVisitsOldObjectsWithoutRepeatingTheOtherRulesO
   EXPECT_THAT(RunFor(2 * kDay), ElementsAre("a/1"));
   AddRule("b/", kDay);
   EXPECT_THAT(RunFor(3h), ElementsAre("b/1"));
-  const Bytes payload = client_.objects.at(std::string(kRangeStatePrefix) + "000").data;
-  EXPECT_EQ(RangeState::Parse(payload.view()).value().cursors.size(), 1);
+  EXPECT_EQ(CountCursors(), 1);
 }
 
 TEST_F(DelayedCursorsTest, RuleThatCannotBeLoadedKeepsItsCursor) {
@@ -97,6 +103,45 @@ TEST_F(DelayedCursorsTest, FailedActionIsRepeatedAndDelaysNoOther) {
   failing_key_.clear();
   EXPECT_THAT(RunFor(2h), testing::AllOf(testing::Contains("a/2"), testing::Not(testing::Contains("a/1"))));
   EXPECT_THAT(RunFor(2h), IsEmpty());
+}
+
+TEST_F(DelayedCursorsTest, RuleThatCannotBeLoadedDelaysNoOther) {
+  for (const char* prefix : {"a/", "b/"}) AddRule(prefix, 2h);
+  EXPECT_THAT(RunFor(2h), IsEmpty());
+  for (const char* key : {"a/1", "b/1"}) Put(key);
+  const DelayedRules all_rules = std::exchange(rules_, {{rules_.rules[0]}, /*is_complete=*/false});
+  EXPECT_THAT(RunFor(6h), ElementsAre("a/1"));
+  rules_ = all_rules;
+  EXPECT_THAT(RunFor(3h), ElementsAre("b/1"));
+  EXPECT_EQ(CountCursors(), 1);
+}
+
+TEST_F(DelayedCursorsTest, RulesWhoseActionsFailSlowlyDelayNoOtherAndNoNewRule) {
+  constexpr int kFailingRuleCount = 20;
+  for (int rule = 0; rule < kFailingRuleCount; ++rule) {
+    AddRule(fmt::format("slow/{}/", rule), 2h);
+    Put(fmt::format("slow/{}/1", rule));
+  }
+  AddRule("a/", 2h);
+  for (const char* key : {"a/1", "b/1"}) Put(key);
+  failing_key_ = slow_prefix_;
+  EXPECT_THAT(RunFor(kDay), testing::AnyOf(ElementsAre("a/1"), ElementsAre("a/1", "a/1")));
+  AddRule("b/", 2h);
+  EXPECT_THAT(RunFor(4h), ElementsAre("b/1"));
+  failing_key_.clear();
+  EXPECT_THAT(RunFor(kDay), testing::SizeIs(kFailingRuleCount));
+  EXPECT_EQ(CountCursors(), 1);
+}
+
+TEST_F(DelayedCursorsTest, SlowRuleDelaysNoOther) {
+  for (const char* prefix : {"a/", "slow/"}) AddRule(prefix, 2h);
+  constexpr int kSlowKeyCount = 300;
+  for (int index = 0; index < kSlowKeyCount; ++index) Put(fmt::format("slow/{}", index));
+  Put("a/1");
+  const std::vector<std::string> first_keys = RunFor(8h);
+  EXPECT_THAT(first_keys, testing::Contains("a/1"));
+  EXPECT_THAT(RunFor(4 * kDay), testing::SizeIs(kSlowKeyCount + 1 - first_keys.size()));
+  EXPECT_EQ(CountCursors(), 1);
 }
 
 TEST_F(DelayedCursorsTest, WallClockThatJumpsAheadOrWasBehindExpiresNothing) {

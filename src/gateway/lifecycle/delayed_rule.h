@@ -24,6 +24,8 @@ struct DelayedRule {
   std::function<Task<>(ObjectInfo)> action;
   // The native writes of a typical action. It limits how many actions run at once, and how many start each second.
   size_t cost = 1;
+  // If set, it runs in place of `action`, with all objects of one page of the feed whose keys have one hash.
+  std::function<Task<>(std::vector<ObjectInfo>)> batch_action;
 };
 
 struct DelayedRules {

@@ -18,6 +18,11 @@ constexpr size_t kMaxIdSize = 255;
 constexpr int64_t kMaxDayCount = 36'500;
 // Each age needs a cursor in every group.
 constexpr size_t kMaxAgeCount = 32;
+// The values of kMinimumSizeHeader.
+constexpr const char* kDefaultMinimumSize = "all_storage_classes_128K";
+constexpr const char* kVaryingMinimumSize = "varies_by_storage_class";
+// Gateways of release 0.3.0 refuse a document with an unknown element, but skip a comment.
+constexpr std::string_view kVaryingMinimumSizeComment = "<!--varies_by_storage_class-->";
 
 constexpr std::array<std::string_view, 5> kUnsupportedElements = {"Date", "NewerNoncurrentVersions",
                                                                   "NoncurrentVersionTransition", "Tag", "Transition"};
@@ -202,7 +207,25 @@ LifecycleConfiguration LifecycleConfiguration::Parse(std::string_view xml, std::
 
 LifecycleConfiguration LifecycleConfiguration::ParseDocument(std::string_view document) {
   const std::string_view revision = document.substr(0, kRevisionSize);
-  return Parse(document.substr(revision.size()), std::string(revision));
+  LifecycleConfiguration configuration = Parse(document.substr(revision.size()), std::string(revision));
+  configuration.varies_by_storage_class = document.ends_with(kVaryingMinimumSizeComment);
+  return configuration;
+}
+
+std::string LifecycleConfiguration::FormatDocument() const {
+  return fmt::format("{}{}{}", revision, Format().body, varies_by_storage_class ? kVaryingMinimumSizeComment : "");
+}
+
+void LifecycleConfiguration::SetMinimumSizeOption(std::optional<std::string_view> value) {
+  if (value && value != kDefaultMinimumSize && value != kVaryingMinimumSize) {
+    throw S3Error(kInvalidArgument, "{} must be {} or {}, not '{}'.", kMinimumSizeHeader, kDefaultMinimumSize,
+                  kVaryingMinimumSize, *value);
+  }
+  varies_by_storage_class = value == kVaryingMinimumSize;
+}
+
+void LifecycleConfiguration::AddMinimumSizeHeader(HttpResponse& response) const {
+  response.AddHeader(kMinimumSizeHeader, varies_by_storage_class ? kVaryingMinimumSize : kDefaultMinimumSize);
 }
 
 HttpResponse LifecycleConfiguration::Format() const {
@@ -221,7 +244,9 @@ HttpResponse LifecycleConfiguration::Format() const {
     }
     xml.Close();
   }
-  return xml.Finish();
+  HttpResponse response = xml.Finish();
+  AddMinimumSizeHeader(response);
+  return response;
 }
 
 }  // namespace kaskade::gateway

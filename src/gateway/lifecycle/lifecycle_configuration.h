@@ -10,6 +10,8 @@
 
 namespace kaskade::gateway {
 
+inline constexpr const char* kMinimumSizeHeader = "x-amz-transition-default-minimum-object-size";
+
 struct LifecycleRule {
   // `size` is unknown for an object whose metadata a salvage has lost.
   bool Matches(std::string_view key, std::optional<uint64_t> size) const;
@@ -36,12 +38,16 @@ struct LifecycleConfiguration {
   static LifecycleConfiguration Parse(std::string_view xml, std::string revision);
   static LifecycleConfiguration ParseDocument(std::string_view document);
   HttpResponse Format() const;
-  // Returns the text of its BucketDocument: the revision, and then the XML.
-  std::string FormatDocument() const { return revision + Format().body; }
+  // Returns the text of its BucketDocument: the revision, the XML, and a comment if `varies_by_storage_class` is set.
+  std::string FormatDocument() const;
+  // Takes the value of kMinimumSizeHeader. Throws S3Error.
+  void SetMinimumSizeOption(std::optional<std::string_view> value);
+  void AddMinimumSizeHeader(HttpResponse& response) const;
 
   // Random for each write. A cursor skips objects while its rule is gone, so a rule that returns must be a new one.
   std::string revision;
   std::vector<LifecycleRule> rules;
+  bool varies_by_storage_class = false;  // It concerns only transitions, but clients expect to read it back.
 };
 
 }  // namespace kaskade::gateway

@@ -1,6 +1,7 @@
 #include "gateway/lifecycle/range_state.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/codec.h"
 #include "client/feed/continuity.h"
@@ -9,7 +10,12 @@ namespace kaskade::gateway {
 namespace {
 
 // Further new rules of an age wait, so that a series of changes cannot keep any cursor from its end.
+// Cursors with a lagging rule do not count.
 constexpr size_t kMaxCursorsPerAge = 3;
+// Once an age has this many cursors, the lagging rules that leave a cursor together share their new one.
+constexpr size_t kMaxSingleRuleCursorCount = 16;
+
+using RulePredicate = std::function<bool(RuleKey)>;
 
 // The most that thinning may delay an action at `age_us`: a quarter of that age up to a day, and at least 1/64 of it.
 uint64_t ComputeMaxSpacing(uint64_t age_us, Duration day_length) {
@@ -42,6 +48,24 @@ bool TryMergeCursors(RangeState& state, size_t first, size_t second) {
   std::ranges::copy(state.cursors[second].fingerprints, std::back_inserter(cursor.fingerprints));
   std::ranges::sort(cursor.fingerprints);
   return true;
+}
+
+// Moves the lagging rules of a cursor to new ones, which start where it is.
+void SplitCursor(RangeState& state, size_t cursor_index, const RulePredicate& is_lagging) {
+  while (true) {
+    RangeState::Cursor& cursor = state.cursors[cursor_index];
+    RangeState::Cursor added{cursor.age_us};
+    std::ranges::copy_if(cursor.fingerprints, std::back_inserter(added.fingerprints),
+                         [&](uint64_t fingerprint) { return is_lagging({cursor.age_us, fingerprint}); });
+    if (added.fingerprints.empty()) return;
+    const size_t cursor_count = std::ranges::count(state.cursors, cursor.age_us, &RangeState::Cursor::age_us);
+    if (cursor_count < kMaxSingleRuleCursorCount) added.fingerprints.resize(1);
+    if (added == cursor) return;
+    std::erase_if(cursor.fingerprints,
+                  [&](uint64_t fingerprint) { return std::ranges::binary_search(added.fingerprints, fingerprint); });
+    state.cursors.push_back(std::move(added));
+    for (RangeState::Group& group : state.groups) group.cursor_indexes.push_back(group.cursor_indexes[cursor_index]);
+  }
 }
 
 // Lower positions and cursors only delay actions or repeat them.
@@ -139,15 +163,27 @@ std::optional<size_t> RangeState::FindCheckpoint(uint64_t age_us) const {
   return count == 0 ? std::nullopt : std::optional(count - 1);
 }
 
-void RangeState::SetRules(std::span<const RuleKey> rules, bool are_all_rules) {
+void RangeState::SetRules(std::span<const RuleKey> rules, bool are_all_rules, const std::set<RuleKey>& lagging_rules) {
+  const RulePredicate is_lagging = [&](RuleKey rule) {
+    return lagging_rules.contains(rule) || !std::ranges::binary_search(rules, rule);
+  };
+  const auto is_shareable = [&](const Cursor& cursor) {
+    return std::ranges::none_of(cursor.fingerprints,
+                                [&](uint64_t fingerprint) { return is_lagging({cursor.age_us, fingerprint}); });
+  };
   for (size_t index = cursors.size(); index-- > 0;) {
     Cursor& cursor = cursors[index];
     std::erase_if(cursor.fingerprints, [&](uint64_t fingerprint) {
       return are_all_rules && !std::ranges::binary_search(rules, RuleKey{cursor.age_us, fingerprint});
     });
-    bool is_obsolete = cursor.fingerprints.empty();
-    for (size_t first = 0; first < index && !is_obsolete; ++first) is_obsolete = TryMergeCursors(*this, first, index);
-    if (is_obsolete) EraseCursor(*this, index);
+    cursor.fingerprints.empty() ? EraseCursor(*this, index) : SplitCursor(*this, index, is_lagging);
+  }
+  for (size_t index = cursors.size(); index-- > 0;) {
+    if (!is_shareable(cursors[index])) continue;
+    bool is_merged = false;
+    for (size_t first = 0; first < index && !is_merged; ++first)
+      is_merged = is_shareable(cursors[first]) && TryMergeCursors(*this, first, index);
+    if (is_merged) EraseCursor(*this, index);
   }
   const size_t old_count = cursors.size();
   for (const RuleKey& rule : rules) {
@@ -156,8 +192,10 @@ void RangeState::SetRules(std::span<const RuleKey> rules, bool are_all_rules) {
     };
     if (std::ranges::any_of(cursors, has_rule)) continue;
     if (cursors.size() == old_count || cursors.back().age_us != rule.age_us) {
-      if (std::cmp_greater_equal(std::ranges::count(cursors, rule.age_us, &Cursor::age_us), kMaxCursorsPerAge))
-        continue;
+      const auto is_counted = [&](const Cursor& cursor) {
+        return cursor.age_us == rule.age_us && is_shareable(cursor);
+      };
+      if (std::cmp_greater_equal(std::ranges::count_if(cursors, is_counted), kMaxCursorsPerAge)) continue;
       cursors.push_back({rule.age_us});
     }
     cursors.back().fingerprints.push_back(rule.fingerprint);

@@ -3,6 +3,7 @@
 // What the delayed cursors of one hash range store (docs/s3.md). No I/O and no clock.
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -58,8 +59,8 @@ struct RangeState {
   // Returns the index of the newest checkpoint that is at least `age_us` old.
   std::optional<size_t> FindCheckpoint(uint64_t age_us) const;
   // Starts a cursor at index 0 for the new ones of the sorted `rules`, and merges cursors that have met. If `rules` are
-  // all that exist, it also forgets the others.
-  void SetRules(std::span<const RuleKey> rules, bool are_all_rules);
+  // all that exist, it also forgets the others. If not, those get cursors of their own, and so do `lagging_rules`.
+  void SetRules(std::span<const RuleKey> rules, bool are_all_rules, const std::set<RuleKey>& lagging_rules = {});
 
   bool operator==(const RangeState&) const = default;
 

@@ -115,6 +115,34 @@ Task<bool> IsReadable(Storage& storage, const ObjectInfo& version) {
   }
 }
 
+// Deletes the due versions that are older than `successor`. Past `oldest_id`, it ends after a page without one if the
+// last version of that page is readable. Returns false if `successor` is unreadable or gone.
+Task<bool> DeleteVersionsBehind(Storage& storage, RulePermission& permission, const VersionKeys& keys,
+                                const ObjectInfo& successor, Version oldest_id,
+                                const std::function<bool(const ObjectInfo&)>& is_due) {
+  bool is_successor_readable = false;
+  for (Version cursor = ParseKeyVersion(successor.key); cursor != kNullVersionId;) {
+    if (const bool is_current = co_await permission.IsCurrent(); !is_current) break;
+    const std::vector<ObjectInfo> versions = co_await ListKeyVersions(storage, keys, kExpiryPageSize, cursor);
+    cursor = versions.size() < kExpiryPageSize ? kNullVersionId : ParseKeyVersion(versions.back().key);
+    if (std::ranges::none_of(versions, is_due)) {
+      if (cursor == kNullVersionId || cursor >= oldest_id) continue;
+      if (const bool is_last_readable = co_await IsReadable(storage, versions.back()); is_last_readable) break;
+    }
+    if (!is_successor_readable) is_successor_readable = co_await IsReadable(storage, successor);
+    if (!is_successor_readable) co_return false;
+    bool is_successor_gone = false;
+    const auto delete_version = [&](size_t index) -> Task<> {
+      if (!is_due(versions[index]) || is_successor_gone) co_return;
+      const WriteResult result = co_await permission.Delete(versions[index].key, MakeNoncurrentDelete(keys, successor));
+      is_successor_gone |= result.failed_condition.has_value();
+    };
+    co_await RunConcurrently(storage.GetExecutor(), versions.size(), delete_version);
+    if (is_successor_gone) co_return false;
+  }
+  co_return true;
+}
+
 }  // namespace
 
 Task<std::vector<ObjectInfo>> ListKeyVersions(Storage& storage, const VersionKeys& keys, uint32_t count,
@@ -217,21 +245,13 @@ Task<bool> DeleteVersion(Storage& storage, const VersionKeys& keys, Version vers
   }
 }
 
-Task<> DeleteOlderVersions(Storage& storage, RulePermission& permission, const VersionKeys& keys, ObjectInfo successor,
-                           const std::function<bool(const ObjectInfo&)>& is_due) {
-  bool is_successor_readable = false;
-  for (Version cursor = ParseKeyVersion(successor.key); cursor != kNullVersionId;) {
-    const std::vector<ObjectInfo> versions = co_await ListKeyVersions(storage, keys, kExpiryPageSize, cursor);
-    if (!is_successor_readable && std::ranges::any_of(versions, is_due)) {
-      is_successor_readable = co_await IsReadable(storage, successor);
-      if (!is_successor_readable) co_return;
-    }
-    const auto delete_version = [&](size_t index) -> Task<> {
-      if (!is_due(versions[index])) co_return;
-      co_await permission.Delete(versions[index].key, MakeNoncurrentDelete(keys, successor));
-    };
-    co_await RunConcurrently(storage.GetExecutor(), versions.size(), delete_version);
-    cursor = versions.size() < kExpiryPageSize ? kNullVersionId : ParseKeyVersion(versions.back().key);
+Task<> DeleteOlderVersions(Storage& storage, RulePermission& permission, const VersionKeys& keys,
+                           std::vector<ObjectInfo> successors, const std::function<bool(const ObjectInfo&)>& is_due) {
+  std::ranges::sort(successors, {}, &ObjectInfo::key);  // The newest is first.
+  for (const ObjectInfo& successor : successors) {
+    const bool is_finished = co_await DeleteVersionsBehind(storage, permission, keys, successor,
+                                                           ParseKeyVersion(successors.back().key), is_due);
+    if (is_finished) co_return;
   }
 }
 

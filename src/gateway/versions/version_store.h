@@ -30,10 +30,10 @@ using VersionCheck = std::function<void(const std::optional<ObjectInfo>&)>;
 // Deletes a version for good. If it was the newest, the next becomes current. Returns whether it was a delete marker.
 Task<bool> DeleteVersion(Storage& storage, const VersionKeys& keys, Version version_id, const VersionCheck& check);
 
-// Deletes the versions that are older than `successor` and for which `is_due` holds, while `successor` exists. It
-// deletes none if bytes of `successor` are lost.
-Task<> DeleteOlderVersions(Storage& storage, RulePermission& permission, const VersionKeys& keys, ObjectInfo successor,
-                           const std::function<bool(const ObjectInfo&)>& is_due);
+// Deletes the versions for which `is_due` holds, and that are older than one of `successors` that exists and has lost
+// no bytes. It may leave those behind an older readable version that stays, so each version must be a successor once.
+Task<> DeleteOlderVersions(Storage& storage, RulePermission& permission, const VersionKeys& keys,
+                           std::vector<ObjectInfo> successors, const std::function<bool(const ObjectInfo&)>& is_due);
 // Deletes the key's only version if that is a delete marker, unless the marker guard has changed from `guard_version`.
 Task<> DeleteExpiredMarker(Storage& storage, RulePermission& permission, const VersionKeys& keys,
                            Version guard_version);
