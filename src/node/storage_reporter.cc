@@ -15,6 +15,7 @@ constexpr size_t kSeekCost = 16;  // In keys.
 
 constexpr Duration kIdleInterval = 500ms;
 constexpr uint64_t kRecordOverheadBytes = 100;  // In the journal and the index.
+constexpr uint64_t kIndexedKeyCount = 3;        // The index has each key this often.
 
 // A changed group is counted again once it has had a write for this many objects, or after this time for each object.
 constexpr uint64_t kObjectsPerWrite = 32;
@@ -95,6 +96,7 @@ size_t StorageReporter::ContinueScan(size_t key_limit, bool may_wait) {
     scan_.reset();
     return 0;
   }
+  if (scan_->tombstone_cursor) return CountTombstones(key_limit);
   size_t visited_count = 0;
   bool has_more = false;
   const auto select = [&](std::string_view key, bool is_put) {
@@ -120,12 +122,39 @@ size_t StorageReporter::ContinueScan(size_t key_limit, bool may_wait) {
     });
     return key_limit;
   }
-  if (!has_more) {
-    counts_.insert_or_assign(usage.group, scan_->count);
-    has_new_count_ = true;
-    scan_.reset();
+  if (has_more) return visited_count;
+  if (map_.HasVersion(ClusterVersion::kServersAfter030)) {
+    usage.tombstone_bytes = uint64_t{0};
+    scan_->tombstone_cursor = data_service_.GetPurgeHorizon(usage.group);
+  } else {
+    FinishScan();
   }
   return visited_count;
+}
+
+size_t StorageReporter::CountTombstones(size_t record_limit) {
+  const GroupId group = scan_->count.usage.group;
+  const ScanQuery query{.after_index = scan_->tombstone_cursor.value(), .limit = record_limit};
+  const size_t cost =
+      std::min<LogIndex>(record_limit, std::max(scan_->count.applied_index, query.after_index) - query.after_index);
+  is_prefetching_ = true;
+  store_.PrefetchScan(group, query, [this, group, query] {
+    is_prefetching_ = false;
+    const std::vector<ObjectRecord> records = store_.ScanByIndex(group, query.after_index, query.limit);
+    for (const ObjectRecord& record : records) {
+      if (record.kind == EntryKind::kDelete)
+        *scan_->count.usage.tombstone_bytes += kIndexedKeyCount * record.key.size() + kRecordOverheadBytes;
+      scan_->tombstone_cursor = record.position.index;
+    }
+    if (records.size() < query.limit || scan_->tombstone_cursor >= scan_->count.applied_index) FinishScan();
+  });
+  return cost;
+}
+
+void StorageReporter::FinishScan() {
+  counts_.insert_or_assign(scan_->count.usage.group, scan_->count);
+  has_new_count_ = true;
+  scan_.reset();
 }
 
 }  // namespace kaskade

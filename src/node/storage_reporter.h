@@ -34,12 +34,15 @@ class StorageReporter {
     std::string cursor;
     uint64_t run_hash = 0;  // Keys with one routing prefix are adjacent.
     uint64_t run_length = 0;
+    std::optional<LogIndex> tombstone_cursor;  // Set after the last key, since a scan of keys may skip tombstones.
   };
 
   void QueueDueGroups();
   bool IsDue(const Count& count, LogIndex applied_index) const;
-  // Visits at most `key_limit` keys of `scan_`, which it resets at their end. Returns the number of visited keys.
+  // Visits at most `key_limit` keys of `scan_`, which it resets at its end. Returns the number of visited keys.
   size_t ContinueScan(size_t key_limit, bool may_wait);
+  size_t CountTombstones(size_t record_limit);
+  void FinishScan();
 
   const NodeOptions& options_;
   const StorageReport report_;

@@ -68,6 +68,7 @@ struct GroupUsage {
   GroupId group = 0;
   uint64_t bytes = 0;  // Of payloads and records, without garbage.
   uint64_t object_count = 0;
+  Extension<uint64_t> tombstone_bytes;     // From cluster version 4: what a copy frees once its disk is short of space.
   uint64_t largest_hash_object_count = 0;  // The most objects with one key hash, which no split separates.
   Extension<uint64_t> result_count;  // From cluster version 4: the request results that the group retains (rule D).
 

@@ -9,7 +9,6 @@ from cluster.bulk_client import BulkClient, make_keys
 from cluster.full_stores import wait_for_promise
 from cluster.harness import wait_until
 from cluster.index_servers import delete_keys, list_keys, put_keys, wait_until_current
-from cluster.known_issues import mark_known_issue
 from cluster.releases import requires_release
 from cluster.status_codes import NOT_FOUND
 from promises.faults import apply_faults
@@ -162,10 +161,7 @@ def replace_target(cluster, former_node, new_node):
     cluster.run("drain", f"node:{former_node}")
 
 
-@pytest.mark.parametrize("release", [
-    pytest.param("new", marks=mark_known_issue("a group's size includes omitted tombstones", is_certain=False)),
-    pytest.param("old", marks=requires_release),
-])
+@pytest.mark.parametrize("release", ["new", pytest.param("old", marks=requires_release)])
 def test_past_member_catches_up_from_the_small_node(start_cluster, select_release, release):
     """Node 3 leaves the group with the keys that are then deleted. It and the monitors run `release`."""
     select_release(release)

@@ -135,9 +135,9 @@ TEST_F(SplitTest, PolicySplitsOnlyAheadOfMovesAndAtBoundedRate) {
 
 TEST_F(SplitTest, PolicySplitsGroupWithManyObjectsUnlessOneHashDominates) {
   cluster_.count_group = [](GroupId group) {
-    if (group == 1) return GroupUsage{group, 0, 3'000'001, 10};
-    if (group == 2) return GroupUsage{group, 0, 9'000'000, 8'000'000};
-    return GroupUsage{group, 0, 3'000'000, 10};
+    if (group == 1) return GroupUsage{group, 0, 3'000'001, {}, 10};
+    if (group == 2) return GroupUsage{group, 0, 9'000'000, {}, 8'000'000};
+    return GroupUsage{group, 0, 3'000'000, {}, 10};
   };
   Start(/*splits_automatically=*/true);
   EXPECT_TRUE(groups_.IsRetired(1));
@@ -145,7 +145,7 @@ TEST_F(SplitTest, PolicySplitsGroupWithManyObjectsUnlessOneHashDominates) {
 }
 
 TEST_F(SplitTest, PolicyIsIdleIfTurnedOffAndDuringMaintenance) {
-  cluster_.count_group = [](GroupId group) { return GroupUsage{group, 0, group == 1 ? 4'000'000U : 0U, 1}; };
+  cluster_.count_group = [](GroupId group) { return GroupUsage{group, 0, group == 1 ? 4'000'000U : 0U, {}, 1}; };
   Start(/*splits_automatically=*/false);
   ASSERT_EQ(cluster_.CallMonitor({{"command", "maintenance"}, {"enabled", true}}).code, StatusCode::kOk);
   cluster_.options.splits_automatically = true;

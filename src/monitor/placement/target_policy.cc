@@ -147,6 +147,7 @@ double EstimateSizes(const EpochBuilder& builder, const UsageTable& usage, doubl
 
 // Takes from each node's spare bytes what it holds, and what it has yet to copy as a target. The counts of the groups
 // lag, and omit most of the index. So what the disks hold beyond them is added to the `groups`, by their widths.
+// Tombstones do not count, since a disk that is short of space has them purged.
 void SubtractCommittedBytes(const EpochBuilder& builder, const ReportTable& reports,
                             std::vector<PlacementGroup>& groups, std::vector<PlacementNode>& nodes) {
   struct Holding {
@@ -157,8 +158,10 @@ void SubtractCommittedBytes(const EpochBuilder& builder, const ReportTable& repo
   std::vector<Holding> holdings(nodes.size());
   for (size_t index = 0; index < groups.size(); ++index) {
     const GroupRow& row = builder.GetRow(builder.GetGroupIds()[index]);
+    const GroupUsage* usage = reports.FindUsage(builder.GetGroupIds()[index]);
+    const uint64_t tombstone_bytes = usage != nullptr && usage->tombstone_bytes ? *usage->tombstone_bytes : 0;
     const auto add_copy = [&](NodeId node) {
-      holdings[node].counted_bytes += groups[index].bytes;
+      holdings[node].counted_bytes += groups[index].bytes + static_cast<double>(tombstone_bytes);
       holdings[node].width += groups[index].width;
     };
     std::ranges::for_each(groups[index].holders, add_copy);

@@ -84,6 +84,24 @@ TEST_F(TargetPolicyTest, DrainMovesOnlyWhatFits) {
   EXPECT_EQ(SumOnNode(0), 0);
 }
 
+TEST_F(TargetPolicyTest, TombstonesKeepNoGroupOffASmallDisk) {
+  constexpr uint64_t kGroupBytes = kGibibyte / 100;
+  cluster_.count_group = [](GroupId group) {
+    return GroupUsage{.group = group, .bytes = kGroupBytes, .tombstone_bytes = uint64_t{kGibibyte}};
+  };
+  Start();
+  for (ScriptedNode& node : cluster_.nodes) {
+    node.status.used_bytes = 60 * (kGibibyte + kGroupBytes);
+    node.status.available_bytes = 20 * kGibibyte;
+    node.storage.garbage_bytes = uint64_t{0};
+  }
+  cluster_.RunFor(10s);
+  cluster_.KillNode(0);
+  ASSERT_EQ(cluster_.CallMonitor({{"command", "change-membership"}, {"drained", {0}}}).code, StatusCode::kOk);
+  cluster_.RunFor(10s);
+  EXPECT_EQ(SumOnNode(0), 0);
+}
+
 TEST_F(TargetPolicyTest, BalancingLeavesTheSpaceOfAnotherProgram) {
   cluster_.count_group = [](GroupId group) { return GroupUsage{group, kGibibyte}; };
   Start();

@@ -248,6 +248,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
     return groups_.Find(group)->replica().log.results().results().size();
   }
 
+  LogIndex GetPurgeHorizon(GroupId group) const override { return groups_.Find(group)->replica().log.purge_horizon(); }
+
   uint64_t GetQuarantinedCount() const override { return context_.quarantine.GetReportedCount(); }
 
   uint64_t CountUncheckedCopies() const override {
