@@ -1,4 +1,4 @@
-# Eviction and recovery copy large blobs back and forth (open)
+# Eviction and recovery copied large blobs back and forth
 
 **Found by** an independent model tester of full disks.
 
@@ -8,6 +8,11 @@ In one of the tester's three runs, its log stayed at index 1,295 of 1,809, so it
 **Cause.** The [eviction](full-voter-stops-puts.md) of a blob of over about 5/8 of the reserve makes the store's space normal. `PayloadRecovery` then pulls the oldest missing payload, which is that blob. It neither checks that the blob fits above the reserve, nor waits for the skipped records.
 The store is exhausted again, and evicts again. Each round makes both holders read and sync the blob. The reserve is 1% of the disk, so this takes small disks or very large objects.
 
-**Why it is open.** No change was attempted. The tester proposes to pull a payload only if the store has no skip mark, and keeps 9/8 of its reserve afterwards.
+**Fix.** Recovery starts a blob only if the store keeps 3/4 of its reserve after it and after the blobs in flight. Garbage counts as free, apart from the 1/32 that collection may leave. A blob that does not fit stays missing until a later pass.
+The tester also proposed to wait for the skipped records. That is not needed: they are finite, and a store that evicts no longer has space for what it has just evicted.
 
-**Test.** `tests/promises/test_eviction_of_large_blobs.py`.
+**The same tester's lead.** A stand-in pulled no payload while two targets were live, although a full one may have evicted it, which left one copy. A full target no longer counts there, as a dead one does not.
+
+**Cost.** One sum over at most 128 transfers for each blob that recovery starts.
+
+**Tests.** `tests/promises/test_eviction_of_large_blobs.py`, `TinyBlobEvictionTest.EvictedBlobIsPulledOnlyOnceItFits` and `EvictionTest.StandInPullsWhatAFullTargetHasEvicted`.

@@ -9,7 +9,7 @@ import pytest
 from cluster.bulk_client import BulkClient, make_keys
 from cluster.deployment import Deployment
 from cluster.harness import fetch_metrics
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.restores import start_three_nodes
 from cluster.status_codes import OK
 from promises.faults import get_missing_counts
@@ -19,7 +19,6 @@ CAPACITY_BYTES = 100_000_000
 STORED_BYTES = 130_000_000
 LARGE_OBJECT_SIZE = 16_000_000  # Evicting one such blob ends the store's shortage of space.
 SMALL_OBJECT_SIZE = 300_000
-REASON = "recovery pulls an evicted blob without checking that it fits above the reserve"
 
 
 def read_recovery_bytes(metrics_address):
@@ -27,7 +26,7 @@ def read_recovery_bytes(metrics_address):
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue(REASON, is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_full_voter_stops_pulling_in_an_idle_cluster(has_trigger):
     object_size = LARGE_OBJECT_SIZE if has_trigger else SMALL_OBJECT_SIZE
     with Deployment() as cluster:

@@ -12,7 +12,7 @@ constexpr uint64_t kReserveBytes = 64 << 10;
 
 class EvictionTest : public testing::Test {
  protected:
-  EvictionTest() {
+  explicit EvictionTest(const GroupOptions& options = {}) : cluster_(options) {
     SetVersion(ClusterVersion::kServersAfter030);
     Put(cluster_, "old", value_);
     cluster_.RunFor(5s);
@@ -72,6 +72,44 @@ TEST_F(EvictionTest, EvictedPayloadReturnsWithTheSpace) {
   cluster_.RunFor(3s);
   EXPECT_FALSE(IsMissing(2));
   EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
+}
+
+class TinyBlobEvictionTest : public EvictionTest {
+ protected:
+  TinyBlobEvictionTest() : EvictionTest({.min_eviction_ratio = 0}) {}
+};
+
+TEST_F(TinyBlobEvictionTest, EvictedBlobIsPulledOnlyOnceItFits) {
+  constexpr uint64_t kSmallReserveBytes = 16;  // Half of kBlobValue.
+  cluster_.Write(0, cluster_.MakeDelete("old"));
+  const WriteRequest request = MakeBlobPut(cluster_, {0, 1, 2});
+  StageBlob(cluster_, request, {0, 1, 2});
+  ASSERT_EQ(cluster_.Write(0, request).header.code, ReplyCode::kOk);
+  cluster_.RunFor(5s);
+  MemoryStore& store = cluster_.GetStore(2);
+  store.LimitFreeBytes(kSmallReserveBytes / 4, kSmallReserveBytes);
+  for (int step = 0; step < 100; ++step) {
+    cluster_.RunFor(100ms);
+    store.RunBackgroundWork();
+  }
+  EXPECT_TRUE(store.Lookup(0, "key").value().missing);
+  EXPECT_EQ(cluster_.GetCounter(2, "recovered_payload_bytes"), 0);
+  store.LimitFreeBytes(4 * kSmallReserveBytes, kSmallReserveBytes);
+  cluster_.RunFor(3s);
+  EXPECT_FALSE(store.Lookup(0, "key").value().missing);
+}
+
+TEST_F(EvictionTest, StandInPullsWhatAFullTargetHasEvicted) {
+  Exhaust(2);
+  cluster_.RunFor(2s);
+  ASSERT_TRUE(IsMissing(2));
+  cluster_.Crash(1);
+  cluster_.CommitEpoch([](ClusterMap& map) {
+    map.nodes[1].evicted = map.nodes[2].full = true;
+    map.groups[0].stand_in = 3;
+  });
+  cluster_.RunFor(5s);
+  EXPECT_FALSE(IsMissing(3));
 }
 
 TEST_F(EvictionTest, NothingIsEvictedBelowVersion4) {

@@ -15,11 +15,14 @@ constexpr Duration kBacklogPollInterval = 2ms;
 constexpr size_t kMaxTurnsInOnePoll = 32;
 constexpr uint64_t kMinPayloadReadBytes = 4096;
 constexpr uint64_t kMaxScatteredBytes = uint64_t{1} << 20;
+constexpr uint64_t kUncollectedGarbageDivisor = 32;  // Garbage collection may leave this fraction of the used bytes.
 
-// Whether `node` is the stand-in of `row`, and 2 targets keep the payloads available without it.
+// Whether `node` is the stand-in of `row`, and 2 targets keep the payloads available without it. A full one may have
+// evicted them (rule K).
 bool IsMetadataOnly(const ClusterMap& map, const GroupRow& row, NodeId node) {
   return row.stand_in == node && std::ranges::count_if(row.voters, [&](Member voter) {
-                                   return map.IsLive(voter) && Contains(row.targets, voter.node);
+                                   return map.IsLive(voter) && Contains(row.targets, voter.node) &&
+                                          !map.GetNode(voter.node).full;
                                  }) >= 2;
 }
 
@@ -183,8 +186,25 @@ TimePoint PayloadRecovery::StartPassTurn() {
 // Replies are stored even while the store is backlogged, so together they may take only half of its free space
 // (journal/store-garbage-collection.md).
 bool PayloadRecovery::HasSpaceForBatch() const {
+  if (!context_.store.HasCredit(SpaceUse::kPayload)) return false;
   return batches_.empty() || (batches_.size() + 1) * 2 * context_.options.max_message_bytes <=
                                  context_.store.GetStatistics().available_bytes / 2;
+}
+
+// Rule K: a store evicts payloads below half of its reserve, so these blobs must leave it 3/4.
+bool PayloadRecovery::HasSpaceForBlob(GroupId group, const ObjectRecord& record) const {
+  const Store& store = context_.store;
+  if (store.HasCompleteBlob(group, record.blob.value())) return true;
+  if (KASKADE_PLANTED_BUG("pull_blob_without_space")) return true;
+  const auto count_unstaged_bytes = [&](GroupId blob_group, const ObjectRecord& put) {
+    return put.blob ? put.size - std::min(put.size, store.GetStagedSize(blob_group, *put.blob)) : 0;
+  };
+  const StoreStatistics statistics = store.GetStatistics();
+  uint64_t needed_bytes = statistics.reserve_bytes / 4 + count_unstaged_bytes(group, record);
+  for (const auto& [tag, batch] : batches_) needed_bytes += count_unstaged_bytes(batch.group, batch.records.front());
+  const uint64_t uncollected_bytes =
+      std::min(statistics.garbage_bytes, statistics.used_bytes / kUncollectedGarbageDivisor);
+  return needed_bytes <= store.GetCredit(SpaceUse::kPayload) + statistics.garbage_bytes - uncollected_bytes;
 }
 
 RecoverySchedule::GroupInfo PayloadRecovery::DescribeGroup(GroupId group_id) const {
@@ -264,7 +284,7 @@ std::vector<NodeId> PayloadRecovery::ListSourcesOfPass(GroupId group_id) const {
 void PayloadRecovery::StartBatches(GroupId group, std::vector<ObjectRecord> records,
                                    const std::vector<NodeId>& sources) {
   for (const ObjectRecord& record : records) {
-    if (record.blob) SendBatch({group, {record}, sources});
+    if (record.blob && HasSpaceForBlob(group, record)) SendBatch({group, {record}, sources});
   }
   std::erase_if(records, [](const ObjectRecord& record) { return record.blob.has_value(); });
   if (!records.empty()) SendBatch({group, std::move(records), sources});

@@ -42,6 +42,8 @@ class PayloadRecovery {
   // Returns when the next batches may start, whatever their source, or kNever until one has ended.
   TimePoint GetStartTime() const;
   bool HasSpaceForBatch() const;
+  // Whether the blob of `record` fits beside those in flight. Otherwise it stays missing until a later pass.
+  bool HasSpaceForBlob(GroupId group, const ObjectRecord& record) const;
   RecoverySchedule::GroupInfo DescribeGroup(GroupId group) const;
   void LoadPage(RecoveryRun& run);
   size_t GetScanLimit(const RecoveryRun& run) const;
