@@ -2,7 +2,8 @@
  * A voter that holds only the log from its start index: rule C's backfill, with rules R, P and V. spec/README.md lists
  * the abstractions. group.pml and takeover.pml show that the committed entries form one log, which this model assumes.
  *
- * Nodes 0, 1 and 3 are the first voters, and node 2 replaces node 3. A macro named DROP_* removes one clause.
+ * Nodes 0, 1 and 3 are the first voters, and node 2 replaces node 3. With SKIPS=1, node 2 is a voter from the start,
+ * and becomes log-only for lack of space. A macro named DROP_* removes one clause.
  */
 
 #ifndef ENTRIES
@@ -14,6 +15,9 @@
 #ifndef FORMER
 #define FORMER 0
 #endif
+#ifndef SKIPS
+#define SKIPS 0
+#endif
 #define STAND_IN 2
 #define NO_ANSWER 255
 
@@ -24,13 +28,13 @@
 /* The committed log of one key. An index in neither set is an entry of another key. */
 byte last_index;
 byte puts, deletes;
-byte voters = BIT(0) | BIT(1) | BIT(3);
+byte voters = BIT(0) | BIT(1) | BIT(3 - SKIPS);
 
 /* The copies. `record` is the index of the key's put or tombstone, or 0. */
 byte applied[4], record[4], horizon[4];
 
 /* The stand-in. */
-bool has_joined, has_page, is_copied;
+bool has_joined = SKIPS, has_page, is_copied;
 byte log_only_index; /* 0 once it holds every record. */
 byte required_index, source_horizon;
 byte page_record, page_applied; /* With `source_horizon`, a page in flight. */
@@ -42,7 +46,7 @@ byte read_floor, first_reader, first_answer = NO_ANSWER, first_value;
 hidden byte newest, member, count, answer, value;
 
 #define IS_LOG_ONLY(node) (node == STAND_IN && log_only_index != 0)
-#define EXISTS(node) (node != STAND_IN || has_joined)
+#define EXISTS(node) (node == STAND_IN -> has_joined : node != 3 || !SKIPS)
 #define VALUE_OF(index) (HAS(puts, index) -> index : 0)
 
 /* newest = the key's newest write through `index`. */
@@ -91,7 +95,7 @@ inline commit_other_key(node, other) { commit_entry(node, other, 0, 0) }
 #ifdef DROP_KEPT_TOMBSTONES
 #define KEEPS_TOMBSTONES(node) false
 #else
-#define KEEPS_TOMBSTONES(node) IS_LOG_ONLY(node)
+#define KEEPS_TOMBSTONES(node) (IS_LOG_ONLY(node) && !SKIPS)
 #endif
 #define IS_PAST_HORIZON(member, node) (applied[member] > horizon[node])
 #define MAY_PURGE(node)                                                                                    \
@@ -138,7 +142,7 @@ inline catch_up(node, source) {
 #endif
 #define MAY_OMIT(node, source)                                                                           \
   (MAY_CATCH_UP(node, source) && horizon[source] <= applied[node] &&                                     \
-   record[node] == 0 && !IS_LOG_ONLY(node) && HAS(deletes, record[source]) &&                            \
+   record[node] == 0 && !KEEPS_TOMBSTONES(node) && HAS(deletes, record[source]) &&                       \
    record[source] > applied[node] && record[source] <= applied[source] &&                                \
    HAS_APPLIED(0, record[source], node) && HAS_APPLIED(1, record[source], node) &&                       \
    (!HAS(voters, 3) || HAS_APPLIED(3, record[source], node)) &&                                          \
@@ -169,13 +173,38 @@ inline join_log(node, source) {
   horizon[node] = horizon[source]
 }
 
+/* A voter takes the position of a source, and only the records that follow the index of its permit. */
+#define PERMIT_INDEX (applied[0] < applied[1] -> applied[0] : applied[1])
+#define MAY_SKIP(node, source) (SKIPS && node == STAND_IN && source < 2 && PERMIT_INDEX > applied[node])
+
+inline skip_records(node, source) {
+  log_only_index = PERMIT_INDEX;
+  record[node] = (record[source] > log_only_index -> MAX(record[node], record[source]) : record[node]);
+  applied[node] = applied[source];
+  raise_horizon(node, horizon[source]);
+  has_page = false;
+  is_copied = false;
+  required_index = 0;
+  source_horizon = 0;
+  page_record = 0;
+  page_applied = 0;
+  check_copies()
+}
+
+/* Such a voter purges tombstones, so an older page could bring a deleted put back. */
+#ifdef DROP_PAGE_HORIZON
+#define IS_PAGE_USABLE true
+#else
+#define IS_PAGE_USABLE (!SKIPS || page_applied >= horizon[STAND_IN])
+#endif
+
 #ifdef DROP_SOURCE_APPLIED
 #define HAS_REACHED_START(source) true
 #else
 #define HAS_REACHED_START(source) (applied[source] >= log_only_index)
 #endif
 #define MAY_READ_PAGE(node, source) \
-  (IS_LOG_ONLY(node) && !is_copied && source != node && HAS_REACHED_START(source))
+  (IS_LOG_ONLY(node) && !is_copied && source != node && EXISTS(source) && HAS_REACHED_START(source))
 
 inline read_page(node, source) {
   has_page = true;
@@ -279,10 +308,11 @@ active [4] proctype Member() {
   FOUR_OPTIONS(MAY_OMIT, omit_tombstone)
   FOUR_OPTIONS(MAY_KEEP, keep_former_record)
   FOUR_OPTIONS(MAY_JOIN, join_log)
+  FOUR_OPTIONS(MAY_SKIP, skip_records)
   FOUR_OPTIONS(MAY_READ_PAGE, read_page)
   :: d_step { EXISTS(node) && applied[node] < last_index -> apply_entry(node); check_copies() }
   :: d_step { MAY_PURGE(node) -> raise_horizon(node, horizon[node] + 1) }
-  :: d_step { node == STAND_IN && has_page -> install_page() }
+  :: d_step { node == STAND_IN && has_page && IS_PAGE_USABLE -> install_page() }
   :: d_step { IS_LOG_ONLY(node) && is_copied && applied[node] >= required_index -> finish_backfill() }
   :: d_step { node == STAND_IN && MAY_SWAP -> voters = BIT(0) | BIT(1) | BIT(STAND_IN); check_copies() }
   :: d_step {
@@ -291,7 +321,11 @@ active [4] proctype Member() {
        find_newest(last_index);
        read_floor = newest
      }
-  :: d_step { is_reading && HAS(voters, node) && (first_answer == NO_ANSWER || first_reader != node) -> answer_read(node) }
+  :: d_step {
+       is_reading && HAS(voters, node) && (first_answer == NO_ANSWER || first_reader != node) &&
+       !(SKIPS && IS_LOG_ONLY(node)) ->
+       answer_read(node)
+     }
   :: d_step {
        HAS(voters, node) && applied[node] == last_index && MAY_SERVE(node) ->
        find_newest(last_index);

@@ -19,7 +19,7 @@ If the records still do not fit, it falls behind and catches up later, as it did
 **Follow-up.** A voter that fell behind without a restart stayed eligible for ballots. Beside a primary with a hung disk, its offer then started a term that could commit nothing, and listings failed.
 `test_reads_continue_after_a_pause_of_the_hung_primary` showed that. Such a voter now asks the monitors instead of offering.
 
-**What remains.** A voter whose records do not fit keeps its vote, so its groups purge no tombstones, and one more failure stops them. Before the fix, puts stopped first, unless the voter had been absent.
+**What remains.** A voter whose records do not fit was no replica, which [a later fix](voter-without-space-forms-no-pair.md) has ended.
 Payloads of up to three times their record are not evicted, and nothing is below cluster version 4.
 
 **Cost.** An evicted object has two copies, as beside a dead disk. Each evicted byte is read once on both other targets. Space that an eviction frees beyond half of the reserve goes to new payloads, so a full node under load keeps evicting at up to its rate of puts.

@@ -18,7 +18,7 @@ Blobs that no client has discarded expire after 5 minutes, so in 4 of 8 runs the
 **A second case.** A release must commit. If another voter failed first, that needed the full one, and the group committed nothing. The same tester found this (`tests/promises/test_unused_blobs_beside_down_voter.py`).
 We had thought that without a commit a later write could use the freed blob. That is wrong for a blob that its client has discarded: `UploadOperation` sends either the discard or the write, also in release 34df209.
 A node now deletes such a blob at once, as it did an incomplete one. The test failed in 4 of 8 runs before, and in 0 of 8 after. The blobs of a client that crashes, or whose write times out, still need a committed release.
-`tests/promises/test_blobs_of_crashed_clients.py` is expected to fail: after 96 killed puts of 500 KB on a store of 32 MiB, the group committed nothing in 4 of 4 runs, and after 16 it went on. Writes that time out have no test.
+`tests/promises/test_blobs_of_crashed_clients.py` failed until [such a voter could form a pair](voter-without-space-forms-no-pair.md): after 96 killed puts of 500 KB on a store of 32 MiB, the group committed nothing in 4 of 4 runs, and after 16 it went on. Writes that time out have no test.
 The voter must be down for the later puts. While it was up, some of them were refused for lack of space.
 
 **Open.** Another such tester found that the last condition also keeps the blob of a discarded entry, which only the end of the catch-up drops. That replica stays behind, which is less harmful than the loss;

@@ -381,7 +381,8 @@ void Group::StartTerm(bool has_won_ballot) {
 
 // Rule T. A primary that has appended nothing in its term may offer a ballot like a follower. The monitors need longer.
 void Group::HandOverTerm() {
-  const std::optional<Member> successor = peering_->FindBetterPrimary();
+  std::optional<Member> successor = peering_->FindHolderOfNewestLog();
+  if (!successor) successor = peering_->FindBetterPrimary();
   if (!successor || !MayHandOverTerm(replica_, *successor)) return;
   KASKADE_COVER("group: a peering primary offers a ballot");
   EndRole();

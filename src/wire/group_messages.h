@@ -28,6 +28,13 @@ struct RowNotice {
   GroupHeader header;
 };
 
+// Rule C: lets a voter whose catch-up has skipped records take the primary's position, as a log-only copy.
+struct SkipPermit {
+  LogIndex index = 0;      // Both other voters have durably applied this index, as whole copies.
+  bool is_due = false;     // The receiver should stop waiting for space.
+  bool is_urgent = false;  // The third voter has failed, so no entry commits without the receiver.
+};
+
 // Rule W. Without entries it carries the commit index, or asks for a confirmation of the term. A voter that
 // follows the primary may relay entries with it, under the receiver's row version; the reply still goes to the primary.
 struct Append {
@@ -40,8 +47,11 @@ struct Append {
   LogIndex purge_horizon = 0;
   VoterSet pending_voters;    // Rule V: the mark of a change of `header.row_version`, or empty.
   uint64_t confirmation = 0;  // A counter that the reply repeats.
-  bool reply_now = false;     // Reply at once, and not only when the entries become durable.
-  // Rule C, from cluster version 4 and while a learner is log-only: the primary has durably applied this index.
+  // From cluster version 4, to a voter that may need a catch-up. It holds only under `header.row_version`.
+  Extension<SkipPermit> skip_permit;
+  bool reply_now = false;  // Reply at once, and not only when the entries become durable.
+  // Rule C, from cluster version 4 and while a member may become a log-only voter: the primary has durably applied this
+  // index.
   Extension<LogIndex> durable_commit_index;
 };
 

@@ -95,10 +95,7 @@ def test_replica_that_fills_first_serves_again_after_deletes():
             wait_for_promise(lambda: client.put_object(b"later", PAYLOAD) == OK, "node 2 takes no put")
 
 
-@pytest.mark.parametrize("takeover", [
-    pytest.param("true", marks=mark_known_issue("a full winner adopts the log without credit", is_certain=False)),
-    "false",
-])
+@pytest.mark.parametrize("takeover", ["true", "false"])
 def test_replica_stays_within_its_capacity(start_cluster, takeover):
     capacity_bytes = 10_000_000
     cluster = start_cluster(nodes=3, groups=4)

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.faults import apply_faults, send_signal
 
@@ -24,7 +24,7 @@ def crash_clients_during_puts(cluster, path):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("batch_count", [2, pytest.param(12, marks=mark_known_issue("a release needs a commit"))])
+@pytest.mark.parametrize("batch_count", [2, 12])
 def test_group_outlives_a_failure_after_crashes_of_clients(start_cluster, tmp_path, batch_count):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=32 * 2**20)
     cluster.put_object("key", b"value")

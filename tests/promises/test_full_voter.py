@@ -9,7 +9,7 @@ import pytest
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
 from cluster.full_stores import put_until_refused, put_with_every_record
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory
 from cluster.status_codes import OK
 from promises.faults import apply_faults
@@ -18,7 +18,6 @@ PAYLOAD = os.urandom(4096)
 FULL_NODE = 2
 FITTING_PUT_COUNT = 900  # The smaller disk holds about 1,000 with their payloads.
 FITTING_RECORD_COUNT = 1600  # About 1,250 unless it evicts payloads.
-REASON = "a voter that has no space for the records that it has missed cannot form a pair"
 
 
 def put_objects(cluster, keys):
@@ -64,7 +63,7 @@ def test_one_failure_beside_a_file_system_that_another_program_filled(role):
 
 
 @pytest.mark.parametrize("role", ["primary", "follower"])
-@pytest.mark.parametrize("misses_puts", [False, pytest.param(True, marks=mark_known_issue(REASON, is_certain=False))])
+@pytest.mark.parametrize("misses_puts", [False, True])
 def test_one_failure_beside_a_smaller_disk(start_cluster, role, misses_puts):
     keys = make_keys(6000, 1000)
     cluster = start_cluster(nodes=3, groups=1, eviction_delay_ms=1000)

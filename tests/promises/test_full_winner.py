@@ -55,7 +55,7 @@ def wait_for_serving_primary(cluster):
     return wait_until(get_settled_report, "the map's primary serves")["primary"]
 
 
-def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary, misses_puts):
+def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary, misses_puts, passes_limit=False):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.wait_until_clean()
     row = cluster.run_json("locate", "key")
@@ -78,6 +78,8 @@ def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary, m
                 assert not are_logs_equal(cluster)
             else:
                 put_with_every_record(cluster, make_keys(112, 1000), put)  # They leave a quarter of its reserve.
+            if passes_limit:
+                put_past_full_voter(make_keys(600, 1000, b"later/"), put)
         primary = wait_for_serving_primary(cluster)
         assert primary != third_voter
         apply_monitor_faults(cluster, "kill")
@@ -101,6 +103,8 @@ def test_reads_continue_beside_a_hung_primary_and_a_full_voter(start_cluster):
 
 
 @requires_rounds
-@pytest.mark.parametrize("misses_puts", [False, True])
-def test_reads_continue_after_a_pause_of_the_hung_primary(start_cluster, misses_puts):
-    assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary=True, misses_puts=misses_puts)
+@pytest.mark.parametrize(("misses_puts", "passes_limit"), [(False, False), (False, True), (True, False)])
+def test_reads_continue_after_a_pause_of_the_hung_primary(start_cluster, misses_puts, passes_limit):
+    assert_reads_continue_beside_a_hung_primary(
+        start_cluster, pauses_primary=True, misses_puts=misses_puts, passes_limit=passes_limit
+    )

@@ -221,6 +221,19 @@ void FocusOnEvictions(KeyedRandom& random, Scenario& scenario) {
   GetWeight(scenario, FaultKind::kRetarget) = random.DrawOneOf({0, 15});
 }
 
+// Voters skip records for long, beside failures of the others.
+void FocusOnSkippedRecords(KeyedRandom& random, Scenario& scenario) {
+  scenario.fault_time = 4s;
+  scenario.fault_gap = random.DrawDuration(50ms, 400ms);
+  scenario.max_fault_duration = random.DrawDuration(500ms, 3s);
+  scenario.node.group.sweep_interval = random.DrawDuration(5ms, 30ms);
+  scenario.node.group.tombstone_retention = 1;
+  scenario.backfill_loss_probability = random.DrawOneOf({0.0, 0.5, 1.0});
+  scenario.read_probe_probability = random.DrawOneOf({0.03, 0.3});
+  GetWeight(scenario, FaultKind::kFullDisk) = 60;
+  GetWeight(scenario, FaultKind::kKill) = GetWeight(scenario, FaultKind::kPowerLoss) = random.DrawOneOf({5, 20});
+}
+
 // Members return behind the purge horizon, with a tail that was committed without their knowledge.
 void FocusOnRebuilds(KeyedRandom& random, Scenario& scenario) {
   scenario.node.group.tombstone_retention = 1;
@@ -445,6 +458,7 @@ Scenario DrawScenario(uint32_t seed) {
   if (KeyedRandom fork = random.Fork("throttled recovery"); fork.DrawFlag(0.03))
     FocusOnThrottledRecovery(fork, scenario);
   if (KeyedRandom fork = random.Fork("payload evictions"); fork.DrawFlag(0.03)) FocusOnEvictions(fork, scenario);
+  if (KeyedRandom fork = random.Fork("skipped records"); fork.DrawFlag(0.03)) FocusOnSkippedRecords(fork, scenario);
   if (KeyedRandom fork = random.Fork("takeovers"); fork.DrawFlag(0.25)) FocusOnTakeovers(fork, scenario);
   if (KeyedRandom fork = random.Fork("takeovers before rule X"); fork.DrawFlag(0.02)) {
     FocusOnTakeovers(fork, scenario);

@@ -26,7 +26,7 @@ void Backfill::HandleReply(const CatchUpReply& page) {
 TimePoint Backfill::Poll(bool is_catching_up) {
   const LogOnlyState& state = *replica_.log_only;
   const bool is_copied = state.cursor >= state.start.index;
-  if (is_copied || is_catching_up || !replica_.HasHistory()) {
+  if (is_copied || is_catching_up || !replica_.HasHistory() || replica_.log.commit_index() < state.start.index) {
     reader_.reset();
     if (is_copied && !is_catching_up && replica_.HasHistory() &&
         (replica_.log.commit_index() >= state.required_index || KASKADE_PLANTED_BUG("complete_backfill_early")))
@@ -47,19 +47,25 @@ TimePoint Backfill::Poll(bool is_catching_up) {
     if (!reader_->IsAwaitingPage()) ++failure_count_;
     return deadline;
   }
-  const PageReader::Priority priority = PageReader::ChoosePriority(replica_);
-  if (!HasSpaceForRecords(replica_, priority == PageReader::Priority::kUrgent))
+  if (!HasSpace())
     next_request_time_ = std::max(next_request_time_, replica_.now() + replica_.options().resend_interval);
   if (replica_.now() < next_request_time_) {
     reader_->ReleaseSlot();
     return next_request_time_;
   }
-  return reader_->RequestPage({state.cursor, kEndOfLog}, priority, /*accepts_payloads=*/false);
+  return reader_->RequestPage({state.cursor, kEndOfLog}, PageReader::ChoosePriority(replica_),
+                              /*accepts_payloads=*/false);
 }
 
 bool Backfill::IsProgressing() const {
   return replica_.HasHistory() &&
          replica_.now() < progress_time_ + kProgressSweepCount * replica_.options().sweep_interval;
+}
+
+bool Backfill::HasSpace() const {
+  // The rest is for the entries of the log, without which this voter forms no pair.
+  if (replica_.log_only->lacked_space) return replica_.context.store.HasCredit(SpaceUse::kNewRecord);
+  return HasSpaceForRecords(replica_, PageReader::ChoosePriority(replica_) == PageReader::Priority::kUrgent);
 }
 
 bool Backfill::InstallPage(const CatchUpReply& page) {
@@ -73,10 +79,9 @@ bool Backfill::InstallPage(const CatchUpReply& page) {
   LogOnlyState& state = *replica_.log_only;
   const LogIndex page_end =
       page.is_last || page.records.empty() ? state.start.index : page.records.back().position.index;
-  const bool is_urgent = PageReader::ChoosePriority(replica_) == PageReader::Priority::kUrgent;
   for (const ObjectRecord& record : page.records) {
     if (record.position.index > state.start.index) break;
-    if (!HasSpaceForRecords(replica_, is_urgent)) return false;
+    if (!HasSpace()) return false;
     replica_.context.store.InstallRecord(replica_.group, record, /*replace_newer=*/false);
   }
   state.required_index = std::max(state.required_index, page.snapshot.applied.index);

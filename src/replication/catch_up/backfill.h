@@ -21,6 +21,7 @@ class Backfill {
   bool IsProgressing() const;
 
  private:
+  bool HasSpace() const;
   bool InstallPage(const CatchUpReply& page);
   // Erases a bounded number of the former copy's records that `page`, which ends at `page_end`, does not list. Returns
   // the index through which none remains.

@@ -30,6 +30,20 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
   reader_->HandleReply(reply, payloads, std::bind_front(&CatchUp::HandlePage, this));
 }
 
+void CatchUp::HandleSkipPermit(const SkipPermit& permit) {
+  if (permit.is_urgent && !skip_permit_.is_urgent && is_awaiting_space()) next_request_time_ = replica_.now();
+  skip_permit_ = permit;
+  if (!held_snapshot_ || !permit.is_due) return held_snapshot_.reset();
+  if (installer_.last_skipped().index <= permit.index || KASKADE_PLANTED_BUG("skip_records_past_permit"))
+    Finish(*std::exchange(held_snapshot_, std::nullopt));
+}
+
+// The comparison of all records would take one that was replaced by a skipped one for a divergence.
+SkipPermit CatchUp::GetSkipPermit() const {
+  const bool may_skip = replica_.IsVoter() && replica_.HasHistory() && !needs_rebuild_ && !verifier_.IsUnproven();
+  return may_skip ? skip_permit_ : SkipPermit();
+}
+
 bool CatchUp::Suspend() {
   reader_.reset();
   if (state_ == State::kErasing) state_ = State::kCopying;
@@ -69,6 +83,7 @@ TimePoint CatchUp::Poll() {
 
 bool CatchUp::HandlePage(const CatchUpReply& page, const PackedPayloads& payloads) {
   const GroupLog& log = replica_.log;
+  held_snapshot_.reset();
   if (state_ == State::kJoiningLog) {
     FinishJoin(page);
     return false;
@@ -99,6 +114,7 @@ bool CatchUp::HandlePage(const CatchUpReply& page, const PackedPayloads& payload
 
   RecordSourceState(page);
   verifier_.CollectUnlistedRecords(page);
+  installer_.SetSkipPermit(GetSkipPermit());
   const RecordInstaller::Outcome outcome = installer_.InstallPage(page, payloads, verifier_.verify_only_index());
   HandleOutcome(outcome);
   if (outcome != RecordInstaller::Outcome::kInstalled) return false;
@@ -205,7 +221,13 @@ bool CatchUp::HandleLastPage(const CatchUpReply& page) {
   reader_->ReleaseSlot();
   // Only a new pass finds the records whose tombstones the source has purged.
   const bool is_repeat_due = needs_rebuild_ && replica_.now() >= pass_time_ + replica_.options().full_voter_timeout;
-  if (!is_repeat_due && !HasSpaceForRecords(replica_, urgent_)) {
+  const SkipPermit permit = GetSkipPermit();
+  const LogIndex skipped_index = installer_.last_skipped().index;
+  // The index of a permit advances only while the third voter follows.
+  if (permit.is_due && (skipped_index <= permit.index || !permit.is_urgent) &&
+      replica_.context.store.GetSpaceState() != SpaceState::kNormal)
+    held_snapshot_ = page.snapshot;
+  if (held_snapshot_ || (!is_repeat_due && !installer_.HasSpaceForRecord(skipped_index))) {
     state_ = State::kAwaitingSpace;
     return true;
   }
@@ -279,7 +301,8 @@ void CatchUp::Finish(GroupSnapshot snapshot) {
     // The source still had the tombstones after this copy's cursor.
     if (!was_rebuilding && log.keeps_tombstones) snapshot.purge_horizon = log.purge_horizon();
     const bool has_omitted_tombstones = !was_rebuilding && installer_.PurgeOmittedTombstones(snapshot);
-    log.InstallSnapshot(snapshot);
+    has_skipped_records() ? SkipToSnapshot(replica_, snapshot, installer_.last_skipped())
+                          : log.InstallSnapshot(snapshot);
     // Another member must not take that horizon while a crash can put this one behind it.
     if (has_omitted_tombstones) replica_.RequireSync();
     if (was_rebuilding) {

@@ -20,6 +20,8 @@ class CatchUp {
   TimePoint Poll();
   // See RecordInstaller::RaisePurgeLimit.
   void RaisePurgeLimit(LogIndex index) { installer_.RaisePurgeLimit(index); }
+  // Call for each append of the current row version, with an empty `permit` if it has none. It may end the catch-up.
+  void HandleSkipPermit(const SkipPermit& permit);
 
   // Call at the end of the term. Returns whether it has progress to keep, and then allows only Resume.
   bool Suspend();
@@ -55,6 +57,8 @@ class CatchUp {
   // Both return false unless the next page of this pass follows `page`.
   bool HandlePage(const CatchUpReply& page, const PackedPayloads& payloads);
   bool HandleLastPage(const CatchUpReply& page);
+  // Returns an empty permit if this copy may not become log-only.
+  SkipPermit GetSkipPermit() const;
   void RecordSourceState(const CatchUpReply& page);
   // For the first page after Resume. Returns whether it continues the earlier ones.
   bool AcceptNewSource(const CatchUpReply& page);
@@ -78,6 +82,9 @@ class CatchUp {
   State state_ = State::kCopying;
   PageCursor cursor_;
   std::optional<SourceState> source_state_;
+  SkipPermit skip_permit_;
+  // That of the latest page, if this was a last one, while a permit that covers the skipped records may follow.
+  std::optional<GroupSnapshot> held_snapshot_;
   bool is_source_new_ = false;  // AcceptNewSource has yet to succeed.
   bool needs_rebuild_ = false;  // The source may have purged a tombstone that this member lacks.
   // In a rebuild, the source's applied index at the first page: no record that was copied is deleted before it.

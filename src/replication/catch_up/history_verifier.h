@@ -25,6 +25,9 @@ class HistoryVerifier {
   // A voter reads the records through this index only to compare them.
   LogIndex verify_only_index() const { return verify_only_index_; }
 
+  // Whether the latest last page could not prove this log part of its history, so that all records must be compared.
+  bool IsUnproven() const { return state_ == State::kUnproven; }
+
   // Call before any record of `page` is installed. Returns kUnproven only for a learner.
   Verdict VerifyPage(const CatchUpReply& page);
   // Call for each page that is installed. Remembers the records that `page` omits from its range of indexes.

@@ -16,9 +16,18 @@ namespace {
 constexpr GroupMark<LogOnlyState> kLogOnlyMark{kLogOnlyMarkKind};
 
 void SetState(Replica& replica, std::optional<LogOnlyState> state) {
-  // An absent key must mean that no entry after the start has changed it.
-  replica.log.keeps_tombstones = state && !KASKADE_PLANTED_BUG("purge_while_log_only");
+  // In a pair read, an absent key must mean that no entry after the start has changed it.
+  replica.log.keeps_tombstones = state && !state->lacked_space && !KASKADE_PLANTED_BUG("purge_while_log_only");
   replica.log_only = state ? std::make_unique<LogOnlyState>(*state) : nullptr;
+}
+
+void InstallLogOnlySnapshot(Replica& replica, const LogOnlyState& state, const GroupSnapshot& snapshot) {
+  SetState(replica, state);
+  replica.has_joined_since_boot = !state.lacked_space;
+  SaveLogOnlyState(replica);
+  replica.log.InstallSnapshot(snapshot);
+  // No damaged batch of the journal can hold both copies of the state without the snapshot.
+  SaveLogOnlyState(replica);
 }
 
 }  // namespace
@@ -40,13 +49,16 @@ void JoinLog(Replica& replica, const GroupSnapshot& snapshot) {
     KASKADE_COVER("catch-up: join the log with the records of a former copy");
     state.former_index = index;
   }
-  SetState(replica, state);
-  replica.has_joined_since_boot = true;
-  SaveLogOnlyState(replica);
-  replica.log.InstallSnapshot(snapshot);
-  // No damaged batch of the journal can hold both copies of the state without the snapshot.
-  SaveLogOnlyState(replica);
+  InstallLogOnlySnapshot(replica, state, snapshot);
   if (!state.former_index) SetPayloadFloor(replica, snapshot.applied.index);
+}
+
+void SkipToSnapshot(Replica& replica, const GroupSnapshot& snapshot, LogPosition last_skipped) {
+  KASKADE_COVER("catch-up: a voter without space becomes log-only");
+  const LogPosition start = replica.GetLogOnlyIndex() > last_skipped.index ? replica.log_only->start : last_skipped;
+  InstallLogOnlySnapshot(
+      replica, {.start = start, .lineage = snapshot.lineage, .lacked_space = true, .former_index = start.index},
+      snapshot);
 }
 
 void SaveLogOnlyState(Replica& replica) { kLogOnlyMark.Save(replica.context.store, replica.group, *replica.log_only); }
@@ -78,6 +90,8 @@ void LoadLogOnlyState(Replica& replica) {
   const std::optional<LogOnlyState> state = kLogOnlyMark.Load(replica.context.store, replica.group);
   if (!state || state->is_complete || KASKADE_PLANTED_BUG("forget_log_only_state")) return;
   GroupLog& log = replica.log;
+  // A voter keeps its position if a crash has lost the snapshot. It then only claims less than it has.
+  if (state->lacked_space && log.lineage() == state->lineage) return SetState(replica, state);
   // The state has replaced that of the former copy, which may have been log-only too.
   if (state->former_index && log.lineage() == state->lineage && log.commit_index() < state->start.index)
     log.GiveUpPosition();

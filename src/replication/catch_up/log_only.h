@@ -1,7 +1,8 @@
 #pragma once
 
 // Rule C: a new stand-in joins the log at a source's applied position without copying a record, so that it can vote at
-// once. Such a copy is log-only until its Backfill has copied the records through that position.
+// once. Such a copy is log-only until its Backfill has copied the records through that position. A voter without space
+// for the records that it has missed becomes log-only too, and so still forms a pair.
 
 #include <vector>
 
@@ -21,6 +22,8 @@ struct LogOnlyState {
   // a record that the backfill therefore never saw.
   LogIndex required_index = 0;
   LogIndex purge_horizon = 0;
+  // From cluster version 4: set if it was a voter that skipped records. It then answers no pair read.
+  Extension<bool> lacked_space;
   bool is_complete = false;
   // From cluster version 4: the records through this index are of a former copy, and may have been replaced since.
   Extension<LogIndex> former_index;
@@ -31,6 +34,9 @@ bool MayJoinLog(const Replica& replica);
 bool MayKeepFormerRecords(const Replica& replica);
 // Makes it a log-only copy at `snapshot`, which has its results.
 void JoinLog(Replica& replica, const GroupSnapshot& snapshot);
+// Gives a voter the position of `snapshot`, without the records through `last_skipped`. Requires: a SkipPermit for that
+// position, and a catch-up that has installed all later records.
+void SkipToSnapshot(Replica& replica, const GroupSnapshot& snapshot, LogPosition last_skipped);
 // Requires: Replica::IsLogOnly.
 void SaveLogOnlyState(Replica& replica);
 // Call once the backfill is complete.

@@ -79,9 +79,9 @@ Outcome RecordInstaller::InstallPage(const CatchUpReply& page, const PackedPaylo
         !InstallRecord(record, received[index], IsLastOfIndex(page.records, index)))
       return Outcome::kStorePaused;
     // Past its applied index, the source may itself have skipped a put.
-    if (has_skipped_records_ && record.position.index <= page.snapshot.applied.index) ApplyBlobRelease(record);
+    if (has_skipped_records() && record.position.index <= page.snapshot.applied.index) ApplyBlobRelease(record);
   }
-  if (!has_skipped_records_ && !page.records.empty() && page.records.back().position.index > verify_only_index)
+  if (!has_skipped_records() && !page.records.empty() && page.records.back().position.index > verify_only_index)
     AdvanceSkipMark(replica_, page.records.back().position);
   return Outcome::kInstalled;
 }
@@ -89,6 +89,11 @@ Outcome RecordInstaller::InstallPage(const CatchUpReply& page, const PackedPaylo
 bool HasSpaceForRecords(const Replica& replica, bool urgent) {
   const bool is_needed = urgent || !IsQuorum(replica.ListOtherLiveNodes(replica.row().voters).size());
   return replica.context.store.HasCredit(is_needed ? SpaceUse::kUrgent : SpaceUse::kRecord);
+}
+
+bool RecordInstaller::HasSpaceForRecord(LogIndex index) const {
+  if (index <= skip_permit_.index) return replica_.context.store.HasCredit(SpaceUse::kRecord);
+  return HasSpaceForRecords(replica_, urgent_ || skip_permit_.is_urgent);
 }
 
 // The store does not change, so an interrupted catch-up leaves nothing to undo.
@@ -126,7 +131,9 @@ bool RecordInstaller::ClaimsPayload(const ObjectRecord& record, const std::optio
 
 void RecordInstaller::SkipRecord(const ObjectRecord& record) {
   KASKADE_COVER("catch-up: skip a record for lack of space");
-  if (std::exchange(has_skipped_records_, true)) return;
+  const bool is_first = !last_skipped_;
+  if (is_first || record.position.index > last_skipped_->index) last_skipped_ = record.position;
+  if (!is_first) return;
   MarkSkippedRecord(replica_, record.position);
   releasable_blobs_.clear();
   for (const RequestId blob : replica_.context.store.ListUnusedBlobs(replica_.group))
@@ -226,7 +233,7 @@ bool RecordInstaller::InstallRecord(const ObjectRecord& record, const Bytes& pay
   }
   const std::optional<ObjectRecord> unproven =
       log.lineage() == kDamagedLineage ? FindUnprovenVersion(store, replica_.group, record) : std::nullopt;
-  if (!HasSpaceForRecords(replica_, urgent_)) {
+  if (!HasSpaceForRecord(record.position.index)) {
     const std::optional<StoredObject> stored = store.Lookup(replica_.group, record.key);
     const bool is_present = stored && stored->record.position == record.position;
     if (!is_present && !store.HasCredit(SpaceUse::kDelete)) return false;

@@ -41,7 +41,10 @@ class RecordInstaller {
   Outcome ContinueErasure();
   // Call before the log gives up its position. After rule X, its tail may hold the last copy of a payload.
   void KeepTailPayloads() { dropped_tail_ = replica_.log.CopyUnappliedEntries(); }
-  void StartPass() { has_skipped_records_ = false; }
+  void StartPass() { last_skipped_.reset(); }
+  // The space for urgent puts is then kept for the records after `permit.index`.
+  void SetSkipPermit(const SkipPermit& permit) { skip_permit_ = permit; }
+  bool HasSpaceForRecord(LogIndex index) const;
   // Lets a store that is short of space omit tombstones. Requires: `index` is at most the end of this member's log, or
   // every other voter has durably applied it.
   void RaisePurgeLimit(LogIndex index) { purge_limit_ = std::max(purge_limit_, index); }
@@ -52,7 +55,9 @@ class RecordInstaller {
   void RequestBlobReleases(const std::vector<RequestResult>& source_results) const;
 
   // In this pass, which then goes on with the records that free space.
-  bool has_skipped_records() const { return has_skipped_records_; }
+  bool has_skipped_records() const { return last_skipped_.has_value(); }
+  // Requires: `has_skipped_records`.
+  LogPosition last_skipped() const { return last_skipped_.value(); }
 
  private:
   struct Erasure {
@@ -78,7 +83,8 @@ class RecordInstaller {
 
   Replica& replica_;
   const bool urgent_;
-  bool has_skipped_records_ = false;
+  std::optional<LogPosition> last_skipped_;  // The highest of this pass.
+  SkipPermit skip_permit_;
   LogIndex purge_limit_ = 0;
   LogIndex omitted_index_ = 0;  // The highest index and time among the omitted tombstones.
   TombstoneTimes omitted_times_;

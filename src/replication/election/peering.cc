@@ -9,6 +9,7 @@
 #include "base/instrumentation.h"
 #include "map/ballot.h"
 #include "replication/catch_up/page_server.h"
+#include "replication/election/takeover.h"
 #include "replication/log/divergence.h"
 
 namespace kaskade {
@@ -111,6 +112,7 @@ std::string Peering::Describe() const {
 bool Peering::AdoptLog() {
   GroupLog& log = replica_.log;
   DropSilentSource();
+  if (FindHolderOfNewestLog()) return false;
   if (catch_up_) {
     // A whole voter may report, or come up in the map, after a log-only one was chosen, whose pages are useless.
     const Report* report = FindReport(catch_up_->source());
@@ -240,13 +242,28 @@ std::optional<Member> Peering::FindBetterPrimary() const {
     const NodeRecord& record = map.GetNode(report.header.sender.node);
     // The monitors would move the group off such a disk again, but to no log-only stand-in.
     const bool is_stand_in = awaits_records && replica_.row().stand_in == replica_.context.self.node;
-    if (report.log_only_index != 0 || !is_live(report) || record.full || (record.slow && !is_stand_in)) continue;
+    const bool is_impaired = record.full || (record.slow && !is_stand_in);
+    const bool may_never_serve = awaits_records && replica_.IsLogOnly() && replica_.log_only->lacked_space;
+    if (report.log_only_index != 0 || !is_live(report) || (is_impaired && !may_never_serve)) continue;
     if (!awaits_records &&
         (report.last.index <= short_catch_up_end || (replica_.HasHistory() && report.last <= log.last())))
       continue;
     if (best == nullptr || report.last > best->last) best = &report;
   }
   return best != nullptr ? std::optional(best->header.sender) : std::nullopt;
+}
+
+// Rule K. An adoption takes no credit, and each false takeover would repeat it. That voter has nothing to adopt.
+std::optional<Member> Peering::FindHolderOfNewestLog() const {
+  const NodeContext& context = replica_.context;
+  if (step_ != Step::kAdoptLog || reports_.empty() || context.store.HasCredit(SpaceUse::kNewPayload))
+    return std::nullopt;
+  if (KASKADE_PLANTED_BUG("full_winner_adopts_log")) return std::nullopt;
+  const Report& newest = *std::ranges::max_element(reports_, {}, &Report::last);
+  const Member holder = newest.header.sender;
+  if (newest.last <= replica_.log.last() || newest.log_only_index != 0 || context.map.GetNode(holder.node).slow)
+    return std::nullopt;
+  return MayHandOverTerm(replica_, holder) ? std::optional(holder) : std::nullopt;
 }
 
 TimePoint Peering::RequestBetterPrimary() {

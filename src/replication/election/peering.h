@@ -30,6 +30,8 @@ class Peering {
   TargetSet ListAwaitedNodes() const;
   // Returns a voter that can serve at once, while this one must first copy many records.
   std::optional<Member> FindBetterPrimary() const;
+  // Returns the voter to which this one must offer a ballot, since it has no space to adopt that voter's log.
+  std::optional<Member> FindHolderOfNewestLog() const;
   std::string Describe() const;
 
  private:

@@ -81,6 +81,15 @@ TEST_F(CreditTest, NewPrimaryHasCreditWithoutAskingForIt) {
   EXPECT_GT(cluster_.GetStore(2).CountFreeBytes(), kReserveBytes / 2);
 }
 
+TEST_F(CreditTest, SmallVoterStopsNoPutAndRemainsAReplica) {
+  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.SetVersion(ClusterVersion::kServersAfter030); });
+  LimitFreeBytes({2}, kReserveBytes);
+  EXPECT_EQ(PutUntilRefused(500), 500);
+  cluster_.Crash(1);
+  cluster_.RunFor(1s);
+  EXPECT_EQ(Delete("old"), ReplyCode::kOk);
+}
+
 TEST_F(CreditTest, VoterWithoutSpaceForRecordsStopsNoPutAndCatchesUpLater) {
   LimitFreeBytes({2}, kReserveBytes);
   EXPECT_EQ(PutUntilRefused(500), 500);
@@ -97,6 +106,16 @@ TEST_F(CreditTest, NewPrimaryDoesNotWaitForTheFirstReplyOfASmallVoter) {
   cluster_.Appoint(1);
   cluster_.RunFor(100ms);
   EXPECT_EQ(Put("new", 1), ReplyCode::kOk);
+}
+
+TEST_F(CreditTest, FullWinnerOfABallotAdoptsNoLog) {
+  LimitFreeBytes({1}, kReserveBytes / 16);
+  ASSERT_EQ(PutUntilRefused(50), 50);
+  const int64_t free_bytes = cluster_.GetStore(1).CountFreeBytes();
+  cluster_.StartTakeover(2, 0, 1);
+  cluster_.RunFor(100ms);
+  EXPECT_EQ(Put("new", 2), ReplyCode::kOk);
+  EXPECT_EQ(cluster_.GetStore(1).CountFreeBytes(), free_bytes);
 }
 
 TEST_F(CreditTest, SmallVoterThatIsBeingReplacedStopsNoPut) {

@@ -101,6 +101,10 @@ void Follower::HandleAppend(Append& append) {
   if (matches) suspended_catch_up_.reset();
   if (!catch_up_ && !matches && (!replica_.HasHistory() || append.previous.index <= append.base_index)) StartCatchUp();
   if (catch_up_) catch_up_->RaisePurgeLimit(append.retention_index);
+  if (catch_up_ && append.header.row_version == replica_.row().version) {
+    catch_up_->HandleSkipPermit(append.skip_permit ? *append.skip_permit : SkipPermit());
+    if (catch_up_->IsDone()) return FinishCatchUp();
+  }
   if (catch_up_ || (paused_ && !matches && !append.reply_now)) return SendReply(AppendReply::State::kCatchingUp);
   if (!matches) {
     KASKADE_COVER("follower: reject an append");
@@ -216,7 +220,10 @@ void Follower::HandleCatchUpReply(const CatchUpReply& reply, const PackedPayload
   if (!catch_up_ || IsBoundByPromise()) return;
   catch_up_->HandleReply(reply, payloads);
   if (catch_up_->IsAbandoned()) return StartCatchUp();
-  if (!catch_up_->IsDone()) return;
+  if (catch_up_->IsDone()) FinishCatchUp();
+}
+
+void Follower::FinishCatchUp() {
   catch_up_.reset();
   matched_index_ = 0;
   SendReply(AppendReply::State::kMismatched);

@@ -52,6 +52,7 @@ class Follower {
   void CheckCaughtUp();
   void StartCatchUp();
   void SuspendCatchUp();
+  void FinishCatchUp();
   // Rules V and E: the mark holds at once, and is acknowledged when the disk has the epoch of the row.
   void AcceptMark(const VoterSet& pending_voters);
   RowVersion GetMarkedRowVersion() const;

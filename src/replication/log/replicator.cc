@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/instrumentation.h"
 #include "replication/log/damaged_entry.h"
+#include "replication/log/divergence.h"
 
 namespace kaskade {
 namespace {
@@ -149,10 +150,10 @@ void Replicator::HandleDisconnect(NodeId node) {
 }
 
 void Replicator::SaveDurableCommitIndexes() const {
-  if (!HasLogOnlyLearner() || !replica_.HasHistory()) return;
+  if (!ExpectsLogOnlyVoter() || !replica_.HasHistory()) return;
   for (const Progress& progress : members_) {
     if (!progress.has_replied || !Contains(replica_.row().voters, progress.member)) continue;
-    replica_.durable_commit_indexes[progress.member] = progress.log_only_index == 0 ? progress.durable_commit_index : 0;
+    replica_.durable_commit_indexes[progress.member] = GetWholeCommitIndex(progress);
   }
 }
 
@@ -200,6 +201,13 @@ void Replicator::Sweep() {
       progress.send_now = true;
     needs_purge |= progress.live && progress.space != SpaceState::kNormal;
   }
+  // In an idle group, only another entry makes the last commits durable, which a stuck voter needs for its permit.
+  const auto awaits_durable_commits = [&](const Progress& progress) {
+    const std::optional<SkipPermit> permit = IsStuck(progress) ? MakeSkipPermit(progress) : std::nullopt;
+    return permit && !permit->is_urgent && permit->index < GetLastRequest(replica_.log).index;
+  };
+  if (replica_.log.commit_index() == replica_.log.last().index && std::ranges::any_of(members_, awaits_durable_commits))
+    Append({});
   const LogIndex retention = needs_purge ? 0 : replica_.options().tombstone_retention;
   const LogIndex purge_limit = ComputePurgeLimit(nullptr);
   GroupLog& log = replica_.log;
@@ -390,10 +398,35 @@ void Replicator::Rewind(Progress& progress, LogPosition last, LogIndex commit_in
   progress.send_now = true;
 }
 
-bool Replicator::HasLogOnlyLearner() const {
+// A voter that is down may return to more records than fit.
+bool Replicator::ExpectsLogOnlyVoter() const {
   return std::ranges::any_of(members_, [this](const Progress& progress) {
-    return progress.log_only_index != 0 && !Contains(replica_.row().voters, progress.member);
+    if (progress.live && progress.space == SpaceState::kNormal && progress.log_only_index == 0) return false;
+    return progress.log_only_index != 0 || Contains(replica_.row().voters, progress.member);
   });
+}
+
+// A voter that has failed in an earlier term never replies to this primary.
+LogIndex Replicator::GetWholeCommitIndex(const Progress& voter) const {
+  if (voter.has_replied) {
+    if (KASKADE_PLANTED_BUG("skip_records_beside_log_only_voter")) return voter.durable_commit_index;
+    return voter.log_only_index == 0 ? voter.durable_commit_index : 0;
+  }
+  const auto known = replica_.durable_commit_indexes.find(voter.member);
+  return known != replica_.durable_commit_indexes.end() ? known->second : 0;
+}
+
+// A learner may be log-only already, and otherwise replaces one of the voters.
+std::optional<SkipPermit> Replicator::MakeSkipPermit(const Progress& progress) const {
+  const GroupRow& row = replica_.row();
+  if (row.voters.size() != kReplicaCount || members_.size() != kReplicaCount - 1 || replica_.IsLogOnlyOnDisk() ||
+      !replica_.context.map.HasVersion(ClusterVersion::kServersAfter030))
+    return std::nullopt;
+  const Progress& third = members_[members_[0].member == progress.member ? 1 : 0];
+  const LogIndex index = std::min(replica_.log.durable_commit_index(), GetWholeCommitIndex(third));
+  const bool is_urgent = !third.live || third.is_disconnected ||
+                         third.overdue_since <= replica_.now() - replica_.options().request_hold_time;
+  return SkipPermit{.index = index, .is_due = is_urgent || IsStuck(progress), .is_urgent = is_urgent};
 }
 
 bool Replicator::AwaitsReply(const Progress& progress) const {
@@ -500,7 +533,10 @@ void Replicator::SendAppend(Progress& progress, LogIndex retention_index, bool w
       .pending_voters = replica_.pending_voters(),
       .confirmation = confirmation_,
       .reply_now = reply_now};
-  if (HasLogOnlyLearner() && replica_.context.map.HasVersion(ClusterVersion::kServersAfter030))
+  if (progress.probing || !progress.has_replied) {
+    if (const std::optional<SkipPermit> permit = MakeSkipPermit(progress)) append.skip_permit = *permit;
+  }
+  if (ExpectsLogOnlyVoter() && replica_.context.map.HasVersion(ClusterVersion::kServersAfter030))
     append.durable_commit_index = log.durable_commit_index();
   if (with_entries) append.entries = log.CopyEntriesAfter(append.previous.index);
   progress.next_index += append.entries.size();

@@ -75,7 +75,7 @@ class Replicator {
   // Answers the AdmissionRequest with the header `request`.
   void AdmitMember(const GroupHeader& request);
   void HandleDisconnect(NodeId node);
-  // Call at the end of the term. Updates Replica::durable_commit_indexes if a log-only learner may need them.
+  // Call at the end of the term. Updates Replica::durable_commit_indexes if a log-only copy may need them.
   void SaveDurableCommitIndexes() const;
   // Keeps the current entries from committing under the new voters until a disk holds the epoch of the swap, which
   // shows the monitors if etcd loses that epoch.
@@ -100,7 +100,9 @@ class Replicator {
   const Progress* FindProgress(Member member) const;
   // Whether `member` is this one, or is sent appends.
   bool IsLive(Member member) const;
-  // Whether the member may never catch up, unless the tombstones that it lacks are purged.
+  // Rule C: returns the index that `voter` is known to have durably applied as a whole copy.
+  LogIndex GetWholeCommitIndex(const Progress& voter) const;
+  // Whether the member may never catch up, unless the tombstones that it lacks are purged, or it skips records.
   bool IsStuck(const Progress& progress) const {
     return progress.stuck_since <= replica_.now() - replica_.options().full_voter_timeout;
   }
@@ -133,7 +135,9 @@ class Replicator {
   bool IsOutdatedRejection(const Progress& progress, const AppendReply& reply) const;
   void Restart(Progress& progress, Incarnation incarnation) const;
   void Rewind(Progress& progress, LogPosition last, LogIndex commit_index) const;
-  bool HasLogOnlyLearner() const;
+  // Whether a member may become a log-only voter, which needs the durable commit indexes of the others.
+  bool ExpectsLogOnlyVoter() const;
+  std::optional<SkipPermit> MakeSkipPermit(const Progress& progress) const;
   bool AwaitsReply(const Progress& progress) const;
   LogIndex GetRetentionIndex() const;
   // Rule C: returns the index through which no member needs a tombstone, apart from `ignored_member` unless it is null.

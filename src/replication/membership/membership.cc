@@ -181,12 +181,8 @@ bool Membership::HaveVotersReached(const Progress& learner) const {
   bool has_whole_voter = false;
   for (const Progress& voter : replicator_.members()) {
     if (!Contains(replica_.row().voters, voter.member)) continue;
-    LogIndex durable_commit_index = voter.durable_commit_index;
-    // A voter that has failed in an earlier term never replies to this primary.
-    if (const auto known = replica_.durable_commit_indexes.find(voter.member);
-        known != replica_.durable_commit_indexes.end() && !voter.live && !voter.has_replied)
-      durable_commit_index = known->second;
-    const bool has_reached = durable_commit_index >= learner.log_only_index && voter.log_only_index == 0;
+    const bool has_reached =
+        (voter.has_replied || !voter.live) && replicator_.GetWholeCommitIndex(voter) >= learner.log_only_index;
     if (!has_reached && (voter.live || MayStay(voter.member))) return false;
     has_whole_voter |= has_reached;
   }
