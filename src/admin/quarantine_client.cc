@@ -1,6 +1,7 @@
 #include "admin/quarantine_client.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/checksum.h"
@@ -135,8 +136,14 @@ Result<std::optional<ObjectRecord>> QuarantineClient::FindAppliedRecord(const Ob
       if (!newest || newest->position < version.record.position) newest = version.record;
     }
   }
-  // Only in a restarted group does the delete of an absent key leave a tombstone.
-  if (!newest && (may_be_purged || row.lineage == 0))
+  if (newest) return newest;
+  // Only in a restarted group, and after the upgrade, does the delete of an absent key leave a tombstone.
+  if (!tombstone_epoch_ && row.lineage != 0 && map_.HasVersion(ClusterVersion::kServersAfter030)) {
+    const Result<nlohmann::json> reply = admin_.CallMonitor({{"command", "releases"}}, timeout_);
+    KASKADE_RETURN_IF_ERROR(reply.status());
+    tombstone_epoch_ = reply->at("tombstone_epoch").get<Epoch>();
+  }
+  if (may_be_purged || row.lineage == 0 || !tombstone_epoch_ || quarantined.position.term < *tombstone_epoch_)
     return MakeError(StatusCode::kOutcomeUnknown, "it may have been deleted without a tombstone that remains");
   return newest;
 }

@@ -63,6 +63,7 @@ class QuarantineClient {
   AdminClient& admin_;
   const ClusterMap map_;
   const Duration timeout_;
+  std::optional<Epoch> tombstone_epoch_;  // See MonitorState.
 };
 
 }  // namespace kaskade

@@ -94,6 +94,22 @@ Status ConsumeChunks(const ChunkReader& read_chunk, const std::function<Status(c
   }
 }
 
+Result<bool> CompareChunks(const ChunkReader& read_first, const ChunkReader& read_second) {
+  std::array<Bytes, 2> chunks;
+  while (true) {
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      if (!chunks[index].empty()) continue;
+      const Result<Bytes> chunk = index == 0 ? read_first() : read_second();
+      KASKADE_RETURN_IF_ERROR(chunk.status());
+      chunks[index] = *chunk;
+    }
+    const size_t size = std::min(chunks[0].size(), chunks[1].size());
+    if (size == 0) return chunks[0].size() == chunks[1].size();
+    if (chunks[0].view().substr(0, size) != chunks[1].view().substr(0, size)) return false;
+    for (Bytes& chunk : chunks) chunk = chunk.Slice(size, chunk.size() - size);
+  }
+}
+
 Result<Version> UploadChunks(Client& client, const std::string& key, const ChunkReader& read_chunk,
                              PutOptions options) {
   options.metadata.erase(kMoveSourceMetadataName);  // It would make the put a move.

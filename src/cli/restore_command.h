@@ -14,6 +14,8 @@ Status ConsumeChunks(const ChunkReader& read_chunk, const std::function<Status(c
 inline Status ReadWholeObject(Client& client, const std::string& key) {
   return ConsumeChunks(OpenStoredPayload(client, key), {});
 }
+// Returns whether both readers yield the same bytes, or the first error of either.
+Result<bool> CompareChunks(const ChunkReader& read_first, const ChunkReader& read_second);
 Result<Version> UploadChunks(Client& client, const std::string& key, const ChunkReader& read_chunk, PutOptions options);
 
 // Rule O: writes the value that its group has retained for the unreadable `key` as a new version, unless `is_dry_run`.

@@ -125,8 +125,9 @@ S3ObjectRestorer::Plan S3ObjectRestorer::PlanPut(const QuarantinedS3Record& reco
     return is_older ? plan : Plan{kConflict};
   }
   if (!options_.creates && !IsAbsentSinceFork(keys_.GetVersionKey(version_id), record)) return {kConflict};
-  // A version that keeps its ID stays behind later ones. But a key without any may have had a later marker.
-  const bool is_ordered_by_id = keeps_id && !is_null && newest_version_id_.has_value();
+  // A version that keeps its ID stays behind later ones. But a key without any may have had a later marker, and the
+  // version `null` stays behind all others even if it was written after a fork that has undone the versioning.
+  const bool is_ordered_by_id = keeps_id && !is_null && newest_version_id_.value_or(kNullVersionId) != kNullVersionId;
   return is_ordered_by_id || IsKeyUnchanged(record) ? plan : Plan{kConflict};
 }
 

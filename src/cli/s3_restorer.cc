@@ -27,6 +27,14 @@ bool IsSideRecord(const QuarantinedS3Record& record, const std::vector<const Qua
          std::ranges::any_of(records, is_later_object);
 }
 
+std::optional<uint64_t> FindNewestPutTime(const std::vector<const QuarantinedS3Record*>& records) {
+  std::optional<uint64_t> time;
+  for (const QuarantinedS3Record* record : records) {
+    if (!record->IsDelete()) time = std::max(time.value_or(0), record->GetRecord().modified_unix_us);
+  }
+  return time;
+}
+
 }  // namespace
 
 RestoreOutcomes S3Restorer::RestoreRecords(S3RecordSpan records) {
@@ -45,7 +53,12 @@ RestoreOutcomes S3Restorer::RestoreRecords(S3RecordSpan records) {
     };
     outcomes_.emplace(record.item, CatchS3Error(restore_bucket));
   }
-  for (const std::vector<const QuarantinedS3Record*>& key_records : std::views::values(records_by_key)) {
+  // Several buckets of one name can have records of a key, and their IDs are random. Deletes go first, and the newest
+  // put last.
+  const auto values = std::views::values(records_by_key);
+  std::vector<std::vector<const QuarantinedS3Record*>> ordered_records(values.begin(), values.end());
+  std::ranges::stable_sort(ordered_records, {}, FindNewestPutTime);
+  for (const std::vector<const QuarantinedS3Record*>& key_records : ordered_records) {
     try {
       RestoreKey(key_records);
     } catch (const gateway::S3Error& error) {
@@ -154,8 +167,10 @@ void S3Restorer::RestoreParts(S3RecordSpan records) {
   for (const QuarantinedS3Record& record : records) {
     if (record.name.kind != Kind::kPart || record.IsDelete()) continue;
     const bool is_needed = owners.contains(record.item);
-    const RestoreOptions options{
-        .is_key_named = options_.is_key_named, .creates = is_needed, .is_dry_run = options_.is_dry_run};
+    const RestoreOptions options{.is_key_named = options_.is_key_named,
+                                 .creates = is_needed,
+                                 .is_dry_run = options_.is_dry_run,
+                                 .is_key_immutable = true};
     if (!is_needed && (record.is_superseded || record.item->version.lacks_payload)) continue;
     const Result<RestoreOutcome> outcome = native.RestoreVersion(*record.item, options);
     if (is_needed || !outcome.ok() || *outcome <= kCurrent) outcomes_.emplace(record.item, outcome);

@@ -142,6 +142,14 @@ std::string FormatRecovery(const json& status, const ClusterHealth& health) {
   if (const uint64_t limit = status.at("recovery_bytes_per_s"); limit != 0) {
     text += fmt::format(", throttled to {} bytes a second on each node", limit);
   }
+  std::vector<NodeId> filled_nodes;
+  for (const json& node : status.at("nodes")) {
+    if (node.at("up") && node.value("refuses_copies", false)) filled_nodes.push_back(node.at("id"));
+  }
+  if (health.missing_count != 0 && !filled_nodes.empty()) {
+    text += fmt::format("\n  the nodes {} have no space for the copies of failed nodes; add nodes or delete objects",
+                        FormatNodeList(filled_nodes));
+  }
   return text;
 }
 

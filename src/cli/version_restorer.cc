@@ -35,8 +35,14 @@ Result<RestoreOutcome> VersionRestorer::RestoreVersion(const QuarantineItem& ite
     if (!options.is_dry_run) KASKADE_RETURN_IF_ERROR(WriteTombstone(key));
     return kCurrent;
   }
-  const bool has_same_content = current.ok() && !is_delete && current->size == record.size &&
-                                current->crc32c == record.crc32c && current->metadata == info->metadata;
+  bool has_same_content = current.ok() && !is_delete && current->size == record.size &&
+                          current->crc32c == record.crc32c && current->metadata == info->metadata;
+  // A checksum identifies no value: all that end with their own CRC32C have the same one.
+  if (has_same_content && current->version != record.position && !options.is_key_immutable) {
+    const Result<bool> is_equal = CompareChunks(OpenStoredPayload(client_, key), quarantine_.OpenPayload(item));
+    if (is_equal.ok() && *is_equal) return kCurrent;
+    has_same_content = false;
+  }
   // The current version may lack its payload, and then this is the last copy.
   if (has_same_content && ReadWholeObject(client_, key).ok()) return kCurrent;
   if (!has_same_content && !options.overwrites && (current.ok() || !options.creates)) {

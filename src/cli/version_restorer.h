@@ -29,6 +29,7 @@ struct RestoreOptions {
   bool overwrites = false;
   bool creates = false;  // An absent key is restored even if it was, or may have been, deleted after the fork.
   bool is_dry_run = false;
+  bool is_key_immutable = false;  // Every put of the key has the same bytes.
 };
 
 // Whether a version is from before the fork that `record` has lost.

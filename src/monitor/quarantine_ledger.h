@@ -20,7 +20,8 @@ void RecordQuarantines(EpochBuilder& builder, const ReportTable& reports);
 // Call it after `requests` are applied to `builder`, and after RecordDisks.
 void RecordBootedStores(EpochBuilder& builder, const std::vector<BootRequest>& requests);
 
-// Call it when a group starts a lineage without the store of its voter `member`, which cannot report that itself.
+// Call it when a group starts a lineage without the store of its voter or past member `member`, which cannot report
+// that itself.
 void RecordUncheckedCopy(EpochBuilder& builder, Member member);
 
 // Fails if a store of `node` may hold a version that no group has.

@@ -46,7 +46,7 @@ struct Format3Record {
 };
 
 // A later release adds contents as further tags. A monitor refuses a record with a tag that it does not know.
-enum class SectionTag : uint32_t { kWitnesses = 1, kOverrideEpoch = 2, kReleases = 3 };
+enum class SectionTag : uint32_t { kWitnesses = 1, kOverrideEpoch = 2, kReleases = 3, kTombstoneEpoch = 4 };
 
 struct Section {
   SectionTag tag = SectionTag::kWitnesses;
@@ -89,9 +89,10 @@ std::optional<EpochRecord> DecodeFormat4(std::string_view input) {
   EpochRecord record{kEpochFormat, stored->leader_index, *std::move(delta), std::move(stored->ledgers),
                      std::move(stored->gaps)};
   for (const Section& section : stored->sections) {
-    if (section.tag == SectionTag::kOverrideEpoch) {
-      record.override_epoch = Decode<Epoch>(section.value).value_or(0);
-      if (record.override_epoch == 0) return std::nullopt;
+    if (section.tag == SectionTag::kOverrideEpoch || section.tag == SectionTag::kTombstoneEpoch) {
+      Epoch& epoch = section.tag == SectionTag::kOverrideEpoch ? record.override_epoch : record.tombstone_epoch;
+      epoch = Decode<Epoch>(section.value).value_or(0);
+      if (epoch == 0) return std::nullopt;
       continue;
     }
     if (section.tag == SectionTag::kReleases) {
@@ -111,6 +112,7 @@ std::string EncodeFormat4(const EpochRecord& record, CompactDelta delta) {
   if (record.witnesses) sections.push_back({SectionTag::kWitnesses, Encode(*record.witnesses)});
   if (record.override_epoch != 0) sections.push_back({SectionTag::kOverrideEpoch, Encode(record.override_epoch)});
   if (!record.releases.empty()) sections.push_back({SectionTag::kReleases, Encode(record.releases)});
+  if (record.tombstone_epoch != 0) sections.push_back({SectionTag::kTombstoneEpoch, Encode(record.tombstone_epoch)});
   return Encode(
       Format4Record{record.format, record.leader_index, std::move(delta), record.ledgers, record.gaps, sections});
 }
@@ -120,7 +122,8 @@ EpochRecord MakeSnapshotWithoutMap(const MonitorState& state) {
   EpochRecord snapshot{.leader_index = state.leader_index,
                        .gaps = state.gaps,
                        .override_epoch = state.override_epoch,
-                       .releases = state.releases};
+                       .releases = state.releases,
+                       .tombstone_epoch = state.tombstone_epoch};
   for (NodeId node = 0; node < state.ledgers.size(); ++node) snapshot.ledgers.push_back({node, state.ledgers[node]});
   if (state.HasWitnesses()) {
     snapshot.format = kEpochFormat;
@@ -192,6 +195,7 @@ bool MonitorState::ApplyRecord(const EpochRecord& record) {
   if (record.witnesses) witnesses = *record.witnesses;
   if (record.delta.base_epoch == 0 || record.override_epoch != 0) override_epoch = record.override_epoch;
   if (record.delta.base_epoch == 0 || !record.releases.empty()) releases = record.releases;
+  if (record.delta.base_epoch == 0 || record.tombstone_epoch != 0) tombstone_epoch = record.tombstone_epoch;
   leader_index = record.leader_index;
   return true;
 }

@@ -108,6 +108,7 @@ struct EpochRecord {
   std::optional<WitnessSet> witnesses;
   Epoch override_epoch = 0;               // 0 if it has not changed.
   std::vector<ReleasedLineage> releases;  // Empty if they have not changed.
+  Epoch tombstone_epoch = 0;              // 0 if it has not changed.
 };
 
 std::string EncodeEpochRecord(const EpochRecord& record);
@@ -123,6 +124,9 @@ struct MonitorState {
   WitnessSet witnesses;                   // Rule E1: they certify the successor of this state.
   Epoch override_epoch = 0;               // Rule E5: of the latest override at cluster version 4, or 0.
   std::vector<ReleasedLineage> releases;  // From cluster version 4. At most one for each group.
+  // Rule Q: the epoch of the rise to cluster version 4 if a group had been restarted before it, or 0. Until then the
+  // delete of an absent key may have left no tombstone.
+  Epoch tombstone_epoch = 0;
 
   bool IsSkipped(Epoch epoch) const;
   // Whether the state is at `epoch`, or follows it as far as its gaps show. Each leader commits a run of consecutive

@@ -241,6 +241,8 @@ void Group::Sweep() {
   staged_blobs_.ExpireUnused(/*is_serving=*/primary_ || (follower_ && follower_->MayExpireBlobs()));
   if (replica_.context.store.GetMissingCount(replica_.group) != 0) {
     replica_.context.host.RecoverPayloads(replica_.group, nullptr);
+  } else if (replica_.IsVoter() && !replica_.IsLogOnly()) {
+    replica_.has_been_complete = true;
   }
 }
 

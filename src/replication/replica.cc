@@ -27,6 +27,7 @@ Replica::Replica(const Replica& parent, GroupId child, GroupRow row)
       log_only(parent.log_only ? std::make_unique<LogOnlyState>(*parent.log_only) : nullptr),
       backfill_sequence(parent.backfill_sequence),
       has_joined_since_boot(parent.has_joined_since_boot),
+      has_been_complete(parent.has_been_complete),
       payload_floor(parent.payload_floor),
       diverged_lineage(parent.diverged_lineage),
       durable_commit_indexes(parent.durable_commit_indexes),

@@ -141,8 +141,9 @@ class Replica {
   std::unique_ptr<LogOnlyState> log_only;      // Null unless the copy is log-only.
   Sequence backfill_sequence = 0;              // Covers the completion of its backfill.
   bool has_joined_since_boot = false;          // See JoinLog.
-  LogIndex payload_floor = 0;                  // See SetPayloadFloor.
-  std::optional<Epoch> diverged_lineage;       // Set by MarkDiverged.
+  bool has_been_complete = false;         // Since the start of the process, it has been a voter that lacked no payload.
+  LogIndex payload_floor = 0;             // See SetPayloadFloor.
+  std::optional<Epoch> diverged_lineage;  // Set by MarkDiverged.
   // Rule C: how far other whole voters have durably applied this lineage, as earlier terms have shown.
   std::map<Member, LogIndex> durable_commit_indexes;
   // Rule C: the nodes that the row omits and that still hold a copy, with the time at which that knowledge expires.

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory
 from promises.faults import apply_faults
 
@@ -20,7 +20,6 @@ def list_intact_blobs(cluster, node):
 
 
 @pytest.mark.long
-@mark_known_issue("each start sets the time of the first pass anew")
 def test_restarting_node_repairs_a_damaged_blob(start_cluster):
     """Node 1 is the control, and does not restart."""
     cluster = start_cluster(nodes=3, groups=1)

@@ -6,19 +6,19 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise
 from cluster.status_codes import NO_SPACE, OK
 from promises.faults import apply_faults
 
 CAPACITY_BYTES = 50_000_000
 OBJECT_COUNT = 255  # Their copies take 77% of the six disks.
 PAYLOAD = os.urandom(300_000)
-REASON = "stand-ins and the new targets of a lone voter are chosen without regard to their free space"
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("drains_nodes", [False, True], ids=["no_command", "drain"])
-@parametrize_trigger(mark_known_issue(REASON, is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_puts_continue_after_disks_die(start_cluster, drains_nodes, has_trigger):
     """Nodes 0 and 1 are in different racks. The control kills only node 0."""
     cluster = start_cluster(nodes=6, racks=3, groups=48, capacity_bytes=CAPACITY_BYTES, eviction_delay_ms=2000)
@@ -39,3 +39,13 @@ def test_puts_continue_after_disks_die(start_cluster, drains_nodes, has_trigger)
         results = run_requests(lambda key: client.put_object(key, bytes(2000)), make_keys(64, 40), False, 32)
     assert_promise(NO_SPACE not in results, f"{count_codes(results)}\n{cluster.run('status').stdout.decode()}")
     assert set(results) == {OK}, count_codes(results)
+    if not has_trigger:
+        return
+    assert b"have no space for the copies of failed nodes" in cluster.run("status").stdout
+    with BulkClient(cluster) as client:
+        assert set(run_requests(client.delete_object, keys[: OBJECT_COUNT // 2])) == {OK}
+
+    def count_complete_copies(group):
+        return sum(member.get("missing_count") == 0 for member in group["members"])
+
+    wait_until(lambda: min(map(count_complete_copies, cluster.explain_groups(48))) >= 2, "the second copies")

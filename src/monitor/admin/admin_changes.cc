@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "monitor/admin/admin_queries.h"
 #include "monitor/placement/voter_changes.h"
+#include "monitor/quarantine_ledger.h"
 
 namespace kaskade {
 namespace {
@@ -92,6 +93,11 @@ Status DeclareLost(EpochBuilder& builder, const std::vector<Member>& lost,
     if (builder.CanEverPeer(row) && !lacks_history) continue;
     if (plan == plans.end() || !IsPlanCurrent(builder, row, plan->second)) {
       return MakeError(StatusCode::kConditionFailed, "group {} has changed since it was inspected; try again", group);
+    }
+    std::vector<Member> members = row.past_members;
+    members.insert(members.end(), row.voters.begin(), row.voters.end());
+    for (const Member member : members) {
+      if (!builder.IsLive(member)) RecordUncheckedCopy(builder, member);
     }
     KASKADE_RETURN_IF_ERROR(RestartLineage(builder, group, plan->second.survivors));
   }

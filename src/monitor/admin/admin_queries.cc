@@ -7,11 +7,13 @@
 #include <ranges>
 #include <set>
 
+#include "base/fill_limit.h"
 #include "base/status.h"
 #include "map/domain_risks.h"
 #include "map/map_limits.h"
 #include "map/quorum.h"
 #include "monitor/id_list.h"
+#include "monitor/placement/substitutes.h"
 #include "monitor/quarantine_ledger.h"
 #include "monitor/upgrade_policy.h"
 #include "wire/admin_json.h"
@@ -95,6 +97,7 @@ json DescribeNodes(const ClusterView& view) {
                      {"evicted", record.evicted},
                      {"slow", record.slow},
                      {"full", record.full},
+                     {"refuses_copies", IsFilledPast(observation, kMaxRecoveredFill)},
                      {"on_probation", record.up && is_on_probation},
                      {"flapping", ledger.flap_count > 1 && is_on_probation},
                      {"stalling", view.reports.IsDisplacedRepeatedly(node)},

@@ -85,6 +85,11 @@ EpochRecord EpochBuilder::MakeRecord() const {
   if (!witnesses_.nodes.empty()) record.format = kEpochFormat;
   if (witnesses_ != base_.witnesses) record.witnesses = witnesses_;
   record.releases = releases_;
+  const auto is_restarted = [&](GroupId group) { return GetRow(group).lineage != 0; };
+  if (next_.HasVersion(ClusterVersion::kServersAfter030) && !base_.map.HasVersion(ClusterVersion::kServersAfter030) &&
+      std::ranges::any_of(GetGroupIds(), is_restarted)) {
+    record.tombstone_epoch = GetEpoch();
+  }
   return record;
 }
 

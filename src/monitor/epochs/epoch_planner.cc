@@ -205,11 +205,11 @@ void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
   size_t routine_count = HandOffPrimaries(builder, reports_, options_, is_routine_due);
   const bool may_move_data = !node_policy_.IsStarting() && !builder.GetSettings().maintenance;
   // While most nodes are starting, the other voter probably is too.
-  RetargetLoneVoters(builder, [&](NodeId voter) {
+  RetargetLoneVoters(builder, reports_, [&](NodeId voter) {
     return may_move_data ||
            (!builder.GetSettings().maintenance && reports_.GetTimeSinceChange(voter) >= options_.eviction_delay);
   });
-  UpdateStandIns(builder, options_, may_move_data);
+  UpdateStandIns(builder, reports_, options_, may_move_data);
   split_policy_.PlanSplits(builder);
   PlanTargetChanges(builder);
   KeepFormerLearners(builder);

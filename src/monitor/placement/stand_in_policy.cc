@@ -21,11 +21,11 @@ bool IsStandInUseful(const EpochBuilder& builder, const GroupRow& row, bool has_
 }
 
 // Whether the stand-in of `group` cannot vote beside the targets other than `evicted`, while another node could.
-bool IsStandInMisplaced(const EpochBuilder& builder, GroupId group, NodeId evicted,
+bool IsStandInMisplaced(const EpochBuilder& builder, const ReportTable& reports, GroupId group, NodeId evicted,
                         const std::set<std::string_view>& receiving_racks) {
   const GroupRow& row = builder.GetRow(group);
   return !builder.IsVoter(row, row.stand_in) && !FitsAsSubstitute(builder, row, evicted, row.stand_in) &&
-         FindFittingSubstitute(builder, group, evicted, receiving_racks) != kNoNode;
+         FindFittingSubstitute(builder, reports, group, evicted, receiving_racks) != kNoNode;
 }
 
 // A voter that is no target and whose disk is full, such as a former stand-in, takes no writes and only fills a slot.
@@ -38,7 +38,8 @@ bool HasVacancy(const EpochBuilder& builder, const GroupRow& row) {
 
 }  // namespace
 
-void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool may_move_data) {
+void UpdateStandIns(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options,
+                    bool may_move_data) {
   const std::vector<NodeRecord>& nodes = builder.GetNodes();
   std::vector<std::pair<GroupId, NodeId>> vacancies;  // With the evicted target.
   std::vector<uint32_t> stand_in_counts(nodes.size());
@@ -51,7 +52,7 @@ void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool m
     if (row.stand_in == kNoNode) {
       if (has_evicted_target && HasVacancy(builder, row)) vacancies.emplace_back(group, *evicted);
     } else if (IsStandInUseful(builder, row, has_evicted_target) &&
-               !(has_evicted_target && IsStandInMisplaced(builder, group, *evicted, receiving_racks))) {
+               !(has_evicted_target && IsStandInMisplaced(builder, reports, group, *evicted, receiving_racks))) {
       ++stand_in_counts[row.stand_in];
     } else {
       builder.EditRow(group).stand_in = kNoNode;
@@ -62,7 +63,7 @@ void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool m
 
   size_t assigned_count = 0;
   for (const auto& [group, evicted] : vacancies) {
-    const NodeId node = ChooseSubstitute(builder, group, evicted, stand_in_counts);
+    const NodeId node = ChooseSubstitute(builder, reports, group, evicted, stand_in_counts);
     if (node == kNoNode) continue;
     if (!FitsAsSubstitute(builder, builder.GetRow(group), evicted, node)) {
       KASKADE_COVER("monitor: stand-in assigned in the rack of a voter");

@@ -4,6 +4,7 @@
 #include <array>
 #include <tuple>
 
+#include "base/fill_limit.h"
 #include "base/instrumentation.h"
 #include "map/domain_rule.h"
 
@@ -34,6 +35,12 @@ DomainCounts CountConflicts(const EpochBuilder& builder, const GroupRow& row, No
 
 }  // namespace
 
+bool IsFilledPast(const NodeObservation& observation, double fill) {
+  const Extension<uint64_t>& garbage_bytes = observation.storage.garbage_bytes;
+  return ExceedsFill(fill, observation.status.used_bytes, garbage_bytes ? *garbage_bytes : 0,
+                     observation.status.available_bytes);
+}
+
 std::set<std::string_view> ListReceivingRacks(const EpochBuilder& builder) {
   std::set<std::string_view> racks;
   for (const NodeRecord& record : builder.GetNodes()) {
@@ -42,15 +49,17 @@ std::set<std::string_view> ListReceivingRacks(const EpochBuilder& builder) {
   return racks;
 }
 
-NodeId ChooseSubstitute(const EpochBuilder& builder, GroupId group, NodeId replaced, std::span<const uint32_t> loads) {
+NodeId ChooseSubstitute(const EpochBuilder& builder, const ReportTable& reports, GroupId group, NodeId replaced,
+                        std::span<const uint32_t> loads) {
   const std::vector<NodeRecord>& nodes = builder.GetNodes();
   const GroupRow& row = builder.GetRow(group);
   NodeId best = kNoNode;
-  std::tuple<DomainCounts, bool, uint32_t> best_cost{{kReplicaCount, 0}, false, 0};
+  std::tuple<DomainCounts, bool, bool, uint32_t> best_cost{{kReplicaCount, 0}, false, false, 0};
   for (size_t step = 0; step < nodes.size(); ++step) {
     const auto node = static_cast<NodeId>((group + step) % nodes.size());
     const NodeRecord& record = nodes[node];
-    decltype(best_cost) cost{{}, record.slow, loads.empty() ? 0 : loads[node]};
+    decltype(best_cost) cost{
+        {}, record.slow, IsFilledPast(reports.GetObservation(node), kMaxPlannedFill), loads.empty() ? 0 : loads[node]};
     // The domains are compared last, since that costs the most.
     if (cost >= best_cost || !CanTakeGroups(record) || node == row.primary.node || Contains(row.targets, node))
       continue;
@@ -64,7 +73,7 @@ bool FitsAsSubstitute(const EpochBuilder& builder, const GroupRow& row, NodeId r
   return CountConflicts(builder, row, replaced, node).IsBelow(GetDomainLimits(builder, row));
 }
 
-NodeId FindFittingSubstitute(const EpochBuilder& builder, GroupId group, NodeId replaced,
+NodeId FindFittingSubstitute(const EpochBuilder& builder, const ReportTable& reports, GroupId group, NodeId replaced,
                              const std::set<std::string_view>& receiving_racks) {
   const GroupRow& row = builder.GetRow(group);
   const size_t limit = GetDomainLimits(builder, row).rack;
@@ -73,11 +82,12 @@ NodeId FindFittingSubstitute(const EpochBuilder& builder, GroupId group, NodeId 
     return std::max<size_t>(std::ranges::count_if(row.targets, is_conflict), is_conflict(row.primary.node)) < limit;
   };
   if (std::ranges::none_of(receiving_racks, has_room)) return kNoNode;
-  const NodeId best = ChooseSubstitute(builder, group, replaced);
+  const NodeId best = ChooseSubstitute(builder, reports, group, replaced);
   return best != kNoNode && FitsAsSubstitute(builder, row, replaced, best) ? best : kNoNode;
 }
 
-void RetargetLoneVoters(EpochBuilder& builder, const std::function<bool(NodeId)>& may_replace_voter) {
+void RetargetLoneVoters(EpochBuilder& builder, const ReportTable& reports,
+                        const std::function<bool(NodeId)>& may_replace_voter) {
   const std::set<std::string_view> receiving_racks = ListReceivingRacks(builder);
   for (const GroupId group : builder.GetGroupIds()) {
     const GroupRow& row = builder.GetRow(group);
@@ -88,7 +98,7 @@ void RetargetLoneVoters(EpochBuilder& builder, const std::function<bool(NodeId)>
     std::ranges::stable_partition(candidates, [&](NodeId target) { return !builder.IsVoter(row, target); });
     for (const NodeId replaced : candidates) {
       if (builder.GetNode(replaced).up) continue;
-      const NodeId best = FindFittingSubstitute(builder, group, replaced, receiving_racks);
+      const NodeId best = FindFittingSubstitute(builder, reports, group, replaced, receiving_racks);
       if (best == kNoNode) continue;
       KASKADE_COVER("monitor: lone voter retargeted");
       *std::ranges::find(builder.EditRow(group).targets, replaced) = best;

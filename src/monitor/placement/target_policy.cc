@@ -5,6 +5,7 @@
 #include <limits>
 #include <numeric>
 
+#include "base/fill_limit.h"
 #include "map/domain_rule.h"
 #include "monitor/placement/mass_failure.h"
 #include "monitor/placement/substitutes.h"
@@ -20,8 +21,6 @@ constexpr double kMinCountedWidth = 0.95;
 // A smaller group takes a smaller part of MonitorOptions::moves_per_host, since its move is mostly waiting for epochs.
 constexpr double kFullCostBytes = 64 << 20;
 constexpr double kMinMoveCost = 1.0 / 8;
-// No move takes a disk past this part of its size. The rest is for puts, and for the errors of the estimates.
-constexpr double kMaxPlannedFill = 0.9;
 
 // A node whose disk is not known has the mean size of the others. All sizes are 1 if none is known.
 std::vector<double> ListCapacities(const EpochBuilder& builder) {

@@ -67,7 +67,9 @@ class JournaledStore final : public DiskStore {
     blobs_.CheckUnusedBlobSizes();
     blobs_.LoadProvisionalBlobs();
     auditor_.AuditAtStart();
-    scrubber_.LoadCursor();
+    const Duration scrub_delay = scrubber_.LoadCursor();
+    index_scrubber_.SetFirstDelay(scrub_delay);
+    header_scrubber_.SetFirstDelay(scrub_delay);
     CopyIdentity();
     space_.Poll(std::chrono::steady_clock::now());
     return {};

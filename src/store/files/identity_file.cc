@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/codec.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "base/status.h"
 #include "base/store_id.h"
@@ -119,6 +120,13 @@ Result<std::unique_ptr<IdentityFile>> IdentityFile::Open(FileSystem& file_system
     KASKADE_RETURN_IF_ERROR(file_system.SyncDirectory(layout.directory));
   }
   if (!record.ok()) return record.status();
+  if (!IsReplacementStoreId(record->store_id) &&
+      std::filesystem::exists(layout.directory / kReplacementFileName, error)) {
+    spdlog::warn(
+        "store: the file '{}' has no effect, since {} already holds a store; if groups wait for this node's destroyed "
+        "disk, run `kaskade declare-lost`",
+        kReplacementFileName, directory);
+  }
   if (record->cluster_id != cluster_id) {
     return MakeError(StatusCode::kPermissionDenied, "data directory {} belongs to cluster {}, not to cluster {}",
                      directory, record->cluster_id, cluster_id);

@@ -16,12 +16,12 @@ void LogFailure(const Status& status) {
 
 TimePoint HeaderScrubber::Poll(TimePoint now) {
   StoreContext& context = state_.context;
-  next_pass_time_ = std::min(next_pass_time_, now + context.options.scrub_interval);
+  next_pass_time_ = std::min(next_pass_time_, now + pass_delay_);
   if (now < next_pass_time_) return next_pass_time_;
-  next_pass_time_ = now + context.options.scrub_interval;
+  pass_delay_ = context.options.scrub_interval;
   context.RunInBackground(context.maintenance, [&context] { return context.identity->Rewrite(); }, LogFailure);
   state_.journal->RunAfterSync([&journal = *state_.journal] { LogFailure(journal.RewriteSyncMark()); });
-  return next_pass_time_;
+  return next_pass_time_ = now + pass_delay_;
 }
 
 }  // namespace kaskade

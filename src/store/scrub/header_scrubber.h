@@ -10,12 +10,15 @@ class HeaderScrubber {
  public:
   explicit HeaderScrubber(StoreState& state) : state_(state) {}
 
+  // Call it before the first Poll.
+  void SetFirstDelay(Duration delay) { pass_delay_ = delay; }
   // Starts a pass if it is due. Returns the next deadline.
   TimePoint Poll(TimePoint now);
 
  private:
   StoreState& state_;
   TimePoint next_pass_time_ = kNever;
+  Duration pass_delay_{};
 };
 
 }  // namespace kaskade

@@ -15,9 +15,10 @@ TimePoint IndexScrubber::Poll(TimePoint now) {
   if (running_) return kNever;
   StoreContext& context = directory_.context();
   if (pending_ids_.empty()) {
-    next_pass_time_ = std::min(next_pass_time_, now + context.options.scrub_interval);
+    next_pass_time_ = std::min(next_pass_time_, now + pass_delay_);
     if (now >= next_pass_time_) {
       next_pass_time_ = kNever;
+      pass_delay_ = context.options.scrub_interval;
       AddPendingIds(/*adds_all=*/true);
     }
   }

@@ -12,6 +12,8 @@ class IndexScrubber {
  public:
   IndexScrubber(IndexDirectory& directory, const SpaceMonitor& space) : directory_(directory), space_(space) {}
 
+  // Call it before the first Poll.
+  void SetFirstDelay(Duration delay) { pass_delay_ = delay; }
   // Starts the next step if it is due. Returns the next deadline.
   TimePoint Poll(TimePoint now);
 
@@ -29,6 +31,7 @@ class IndexScrubber {
   TimePoint next_check_time_;
   TimePoint next_step_time_;
   TimePoint next_pass_time_ = kNever;
+  Duration pass_delay_{};
 };
 
 }  // namespace kaskade

@@ -17,6 +17,7 @@ constexpr uint64_t kStepUnitBytes = uint64_t{1} << 20;
 constexpr uint64_t kMaxStepUnitCount = 16;
 constexpr Duration kTailPollInterval = 1s;
 constexpr Duration kCountInterval = 10s;
+constexpr int kMinDelayDivisor = 20;  // Leaves the disk to the catch-up of a node that has just started.
 constexpr size_t kCursorFileBytes = 4096;
 // The rate is this multiple of what the period requires, which leaves time to yield, and for new objects.
 constexpr double kRateMargin = 1.25;
@@ -55,11 +56,17 @@ TimePoint Scrubber::Poll(TimePoint now) {
   if (running_ || pending_suspect_count_ != 0) return kNever;
   if (!replacement_time_) replacement_time_ = now + (state_.damage_suspected ? context.options.scrub_interval : 0s);
   if (state_.scrub_cursor.instance == 0) {
-    next_pass_time_ = std::min(next_pass_time_, now + context.options.scrub_interval);
+    next_pass_time_ = std::min(next_pass_time_, now + pass_delay_);
     follows_damage_ = HaveSuspectTailsBeenApplied() || state_.damage_suspected;
     if (follows_damage_) next_pass_time_ = now;
+    if (first_save_time_ == TimePoint::min())
+      first_save_time_ = now + context.options.scrub_interval / kMinDelayDivisor;
+    if (now >= first_save_time_) {
+      first_save_time_ = kNever;
+      SaveCursor();
+    }
     if (now < next_pass_time_) {
-      return suspect_tails_.empty() ? next_pass_time_ : std::min(next_pass_time_, now + kTailPollInterval);
+      return std::min({next_pass_time_, first_save_time_, suspect_tails_.empty() ? kNever : now + kTailPollInterval});
     }
     if (state_.damage_suspected) RecordSuspectTails();
     next_pass_time_ = kNever;
@@ -79,6 +86,7 @@ TimePoint Scrubber::Poll(TimePoint now) {
   const Location segment_end = state_.scrub_cursor.instance == kScrubbedSegments ? SeekNextBatch() : 0;
   if (state_.scrub_cursor.instance == 0) {
     coverage_.FinishPass();
+    pass_delay_ = context.options.scrub_interval;
     ++totals_.pass_count;
     SaveCursor();
     return now;
@@ -137,14 +145,26 @@ ScrubProgress Scrubber::GetProgress() const {
   return progress;
 }
 
-void Scrubber::LoadCursor() {
-  const auto file = File::Open(state_.context.layout.scrub_cursor());
-  if (!file.ok()) return;
-  const auto block = ReadSealedBlock(**file, 0, std::max<size_t>((*file)->GetSize(), kCursorFileBytes));
-  if (!block.ok()) return;
-  Decoder decoder(*block);
-  decoder.Read(state_.scrub_cursor);
-  decoder.Read(coverage_);
+Duration Scrubber::LoadCursor() {
+  if (const auto file = File::Open(state_.context.layout.scrub_cursor()); file.ok()) {
+    if (const auto block = ReadSealedBlock(**file, 0, std::max<size_t>((*file)->GetSize(), kCursorFileBytes));
+        block.ok()) {
+      Decoder decoder(*block);
+      decoder.Read(state_.scrub_cursor);
+      decoder.Read(coverage_);
+    }
+  }
+  const uint64_t now_unix_us = ReadSystemClock().unix_us;
+  uint64_t start_unix_us = std::max(coverage_.running.start_unix_us, coverage_.finished.start_unix_us);
+  if (start_unix_us == 0 || start_unix_us > now_unix_us) {  // A pass without groups covers nothing.
+    coverage_ = {.finished = {.start_unix_us = now_unix_us}};
+    start_unix_us = now_unix_us;
+    first_save_time_ = TimePoint::min();
+  }
+  const Duration interval = state_.context.options.scrub_interval;
+  const std::chrono::microseconds age(std::min(now_unix_us - start_unix_us, ToMicroseconds(interval)));
+  pass_delay_ = std::max<Duration>(interval - age, interval / kMinDelayDivisor);
+  return pass_delay_;
 }
 
 // An idle store writes no checkpoint. If this write fails, a start only repeats a part of the pass.

@@ -26,8 +26,9 @@ class Scrubber {
   Scrubber(StoreState& state, Checkpointer& checkpointer, Prefetcher& prefetcher, BlobStore& blobs)
       : state_(state), checkpointer_(checkpointer), prefetcher_(prefetcher), blobs_(blobs) {}
 
-  // Continues where the previous process stopped. Call it before the first Poll.
-  void LoadCursor();
+  // Continues where the previous process stopped. Call it before the first Poll. Returns the time until the next pass
+  // is due, which also holds for the index and the headers.
+  Duration LoadCursor();
   // Writes the cursor if the stop of the maintenance pool has dropped a write of it. Call it after that stop.
   void FinishSaves();
   // Starts the next step if it is due. Returns the next deadline.
@@ -76,6 +77,8 @@ class Scrubber {
   std::optional<TimePoint> replacement_time_;
   TimePoint next_step_time_;
   TimePoint next_pass_time_ = kNever;
+  Duration pass_delay_{};
+  TimePoint first_save_time_ = kNever;  // For a store without a stored pass. The first Poll replaces TimePoint::min().
   std::map<GroupId, LogIndex> suspect_tails_;  // The last index of each.
   uint64_t completion_count_ = 0;              // Of `blobs_`, at the start of the running step.
 };
