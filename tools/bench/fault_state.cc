@@ -57,6 +57,7 @@ void FaultState::Apply(const Fault& fault, Component component) {
     case kRollback:
     case kCorrupt:
     case kSplit:
+    case kCloseConnections:
     case kNone:
       break;
   }

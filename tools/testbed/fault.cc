@@ -11,10 +11,12 @@ namespace kaskade {
 namespace {
 
 // Both are in the order of their enum.
-constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"kill",         "stop",       "restart",  "pause",      "resume",    "power-loss", "isolate",      "heal",
-     "wipe",         "snapshot",   "rollback", "slow-disk",  "corrupt",   "fill-disk",  "ignore-peers", "accuse-peers",
-     "slow-network", "limit-link", "none",     "block-disk", "age-store", "steal-cpu",  "add-nodes",    "split"});
+constexpr auto kActionNames =
+    std::to_array<std::string_view>({"kill",         "stop",         "restart",    "pause",     "resume",
+                                     "power-loss",   "isolate",      "heal",       "wipe",      "snapshot",
+                                     "rollback",     "slow-disk",    "corrupt",    "fill-disk", "ignore-peers",
+                                     "accuse-peers", "slow-network", "limit-link", "none",      "block-disk",
+                                     "age-store",    "steal-cpu",    "add-nodes",  "split",     "close-connections"});
 constexpr auto kTargetNames = std::to_array<std::string_view>(
     {"node:", "rack:", "monitor:", "monitor:leader", "all", "gateway", "index:", "host:"});
 
@@ -89,7 +91,7 @@ bool IsNodeAction(FaultAction action) {
   using enum FaultAction;
   return action == kWipe || action == kSnapshot || action == kRollback || action == kCorrupt || action == kFillDisk ||
          action == kIgnorePeers || action == kAccusePeers || action == kBlockDisk || action == kAgeStore ||
-         action == kStealCpu || action == kSplit;
+         action == kStealCpu || action == kSplit || action == kCloseConnections;
 }
 
 bool IsRecoveryAction(FaultAction action) {

@@ -33,6 +33,7 @@ enum class FaultAction : uint8_t {
   kStealCpu,
   kAddNodes,
   kSplit,
+  kCloseConnections,
 };
 
 struct FaultTarget {

@@ -156,6 +156,10 @@ Status ApplyAction(const ClusterLayout& layout, const Fault& fault, std::span<co
       return {};
     case kSplit:
       return {StatusCode::kInvalidArgument, "split is an action of workloads; on a running cluster use kaskade split"};
+    case kCloseConnections:
+      for (const Process& process : FindProcesses(layout, components))
+        KASKADE_RETURN_IF_ERROR(process.CloseConnections());
+      return {};
     case kKill:
       SendSignal(layout, components, SIGKILL);
       return {};

@@ -1,9 +1,12 @@
 #include "testbed/process.h"
 
 #include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sched.h>
 #include <spawn.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -140,6 +143,22 @@ bool Process::HasRecord(const fs::path& directory) {
 void Process::DisablePreemption() const {
   const sched_param parameters{};
   ::sched_setscheduler(pid_, SCHED_BATCH, &parameters);
+}
+
+Status Process::CloseConnections() const {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", pid_), error)) {
+    const int number = std::stoi(entry.path().filename());
+    const FileDescriptor copy(static_cast<int>(::syscall(SYS_pidfd_getfd, descriptor_.get(), number, 0)));
+    if (copy.get() < 0 && errno != EBADF)
+      return MakeErrnoError("cannot copy descriptor {} of process {}", number, pid_);
+    tcp_info information{};
+    socklen_t size = sizeof(information);
+    if (::getsockopt(copy.get(), IPPROTO_TCP, TCP_INFO, &information, &size) == 0 &&
+        information.tcpi_state == TCP_ESTABLISHED)
+      ::shutdown(copy.get(), SHUT_RDWR);
+  }
+  return {};
 }
 
 void Process::SendSignal(int signal) const { ::syscall(SYS_pidfd_send_signal, descriptor_.get(), signal, nullptr, 0); }

@@ -30,6 +30,8 @@ class Process {
   // Keeps the wake-ups of the main thread, and of the threads that it starts later, from preempting other threads.
   void DisablePreemption() const;
   void SendSignal(int signal) const;
+  // Shuts down its TCP connections in both directions.
+  Status CloseConnections() const;
   // Sends SIGKILL to the process and its children.
   void KillGroup() const;
   // Returns whether the process has exited, and closed its files, by `deadline`.

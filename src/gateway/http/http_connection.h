@@ -33,15 +33,34 @@ struct HttpWorker {
 
   TimePoint GetTime() { return executor.GetLoop().GetClock().now; }
 
-  // Waits until every worker has passed the requests that had arrived before this call to its handler.
-  Task<> WaitForArrivedRequests() {
+  // The host of a connection's peer, and the time at which it was accepted.
+  using Origin = std::pair<std::string, TimePoint>;
+
+  // Waits until every worker has passed the first requests of the connections of `origin`'s host that were accepted
+  // before it to its handler.
+  Task<> WaitForEarlierRequests(const Origin& origin) {
     // One turn of a loop adopts a new connection or polls, and each read of a header takes another.
     static constexpr int kTurnCount = 3;
-    const auto visit_worker = [this](size_t index) -> Task<> {
+    const auto visit_worker = [&](size_t index) -> Task<> {
       for (int turn = 0; turn < kTurnCount; ++turn) co_await SwitchExecutor(all_workers[index]->executor);
+      co_await all_workers[index]->WaitForEarlierHeaders(origin);
       co_await SwitchExecutor(executor);
     };
     co_await RunConcurrently(executor, all_workers.size(), visit_worker);
+  }
+
+  // Call on this worker's thread. A connection without a header may be idle, or its packets may have been lost.
+  Task<> WaitForEarlierHeaders(const Origin& origin) {
+    static constexpr Duration kMaxHeaderDelay = 4s;  // Four retransmissions at TCP's shortest timeout.
+    static constexpr Duration kPollInterval = 5ms;
+    while (true) {
+      const auto earliest = origins_without_header.lower_bound({origin.first, GetTime() - kMaxHeaderDelay});
+      if (earliest == origins_without_header.end() || *earliest >= origin) co_return;
+      Suspension delay([this](std::coroutine_handle<> coroutine) {
+        executor.GetLoop().Schedule(GetTime() + kPollInterval, [coroutine] { coroutine.resume(); });
+      });
+      co_await delay;
+    }
   }
 
   LoopExecutor executor;
@@ -52,6 +71,7 @@ struct HttpWorker {
   std::atomic<size_t> connection_count = 0;  // Includes those that are on their way to the loop.
   std::unique_ptr<HttpHandler> handler;
   std::set<HttpConnection*> connections;
+  std::multiset<Origin> origins_without_header;
   PageSender page_sender;
   std::string date_header;
   TimePoint stop_deadline = kNever;
@@ -75,8 +95,12 @@ class HttpConnection final : public ByteSource {
         arrival_clock_(arrival_clock) {
     ResizeBuffer(kSmallBufferSize);
     worker_.connections.insert(this);
+    origin_entry_ = worker_.origins_without_header.insert(GetOrigin());
   }
-  ~HttpConnection() override { worker_.connections.erase(this); }
+  ~HttpConnection() override {
+    EndWaitForFirstHeader();
+    worker_.connections.erase(this);
+  }
 
   // Serves requests until the connection ends.
   Task<> Serve() {
@@ -131,6 +155,14 @@ class HttpConnection final : public ByteSource {
            (watchdog_->GetScope().GetMemory().TryYield(now) || watchdog_->GetScope().GetPrefixMemory().TryYield(now));
   }
 
+  HttpWorker::Origin GetOrigin() const {
+    return {client_address_.substr(0, client_address_.rfind(':')), arrival_clock_.GetCreationTime()};
+  }
+
+  void EndWaitForFirstHeader() {
+    if (const auto entry = std::exchange(origin_entry_, std::nullopt)) worker_.origins_without_header.erase(*entry);
+  }
+
   // Returns whether the connection can take another request.
   Task<bool> ServeRequest() {
     parser_ = std::make_unique<HttpParser>(HttpPeer{client_address_, has_tls_});
@@ -138,6 +170,7 @@ class HttpConnection final : public ByteSource {
     bool keep_alive = false;
     try {
       const bool received = co_await ReceiveHeader();
+      EndWaitForFirstHeader();
       if (!received) co_return false;
       parser_->ValidateHost();
       const HttpRequest& request = parser_->GetRequest();
@@ -150,7 +183,7 @@ class HttpConnection final : public ByteSource {
       response = co_await worker_.handler->HandleRequest(request, *this);
       keep_alive = parser_->IsDone() && !expects_continue_ && parser_->IsKeepAlive() &&
                    worker_.stop_deadline == kNever && watchdog_->HasConnectionSlot() && slot_.IsHeld() &&
-                   !slot_.TryYield(kNever);
+                   !(needs_client_ && slot_.TryYield(kNever));
     } catch (const S3Error& error) {
       response = worker_.handler->RefuseRequest(parser_->GetRequest(), error);
     }
@@ -159,8 +192,12 @@ class HttpConnection final : public ByteSource {
       watchdog_->GetScope().GetMemory().Release();
       watchdog_->GetScope().GetPrefixMemory().Release();
     }
-    const bool sent = co_await SendResponse(response, keep_alive);
-    if (!sent) co_return false;
+    if (!has_send_failed_) {
+      const bool sent = co_await SendResponse(response, keep_alive);
+      has_send_failed_ = !sent;
+    }
+    // A client that reads no responses may have sent further requests before it closed.
+    if (has_send_failed_ && (needs_client_ || !keep_alive)) co_return false;
     if (response.status < 300) watchdog_->GetScope().GetMemory().RecordSuccess();
     if (!keep_alive) co_await Linger();
     ResizeBuffer(input_.size() < kSmallBufferSize ? kSmallBufferSize : buffer_size_);
@@ -219,7 +256,10 @@ class HttpConnection final : public ByteSource {
       if (!received && timed_out_) throw S3Error(kRequestTimeout, "The request's body stalled.");
       if (!received) throw S3Error(kIncompleteBody, "The connection ended before the request's body.");
     }
-    if (!is_preamble && std::exchange(is_overtaking_possible_, false)) co_await worker_.WaitForArrivedRequests();
+    if (!is_preamble && std::exchange(is_overtaking_possible_, false)) {
+      const HttpWorker::Origin origin = GetOrigin();
+      co_await worker_.WaitForEarlierRequests(origin);
+    }
     co_return std::string_view();
   }
 
@@ -328,6 +368,7 @@ class HttpConnection final : public ByteSource {
   SocketStream stream_;
   const Duration stall_timeout_;
   ArrivalClock arrival_clock_;
+  std::optional<std::multiset<HttpWorker::Origin>::iterator> origin_entry_;
   std::optional<Duration> request_timestamp_;  // Of the first bytes of the current request.
   TimePoint arrival_time_;
   uint64_t received_body_size_ = 0;
@@ -344,6 +385,7 @@ class HttpConnection final : public ByteSource {
   bool idle_ = false;  // Between requests.
   bool timed_out_ = false;
   bool has_yielded_ = false;
+  bool has_send_failed_ = false;
   bool expects_continue_ = false;
   bool is_first_request_ = true;
   bool is_overtaking_possible_ = false;
