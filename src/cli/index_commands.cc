@@ -97,7 +97,7 @@ std::string AddIndexStatus(const AdminSession& session, json& status) {
     return fmt::format("\nindex      NO INDEX SERVERS, so each listing asks every node; this cluster needs {}",
                        needed_count);
   }
-  if (health.group_count == 0) return "\nindex      no servers are current until the groups are placed";
+  if (health.group_count == 0) return "\nindex      unknown without a map of the groups";
   const Result<ClusterMap> map = session.client.WaitForMap(1, session.timeout);
   if (!map.ok()) return "\nindex      UNKNOWN: " + EscapeText(map.status().message());
   const std::vector<IndexServerHealth> servers = FetchIndexHealth(session.client, session.config, *map);

@@ -93,8 +93,11 @@ std::string FormatMonitors(const json& status) {
 }
 
 std::string FormatGroups(const json& status, const ClusterHealth& health) {
+  if (!status.value("is_map_loaded", true)) return "unknown, like the nodes, until the monitors can read the map";
   if (health.group_count == 0) {
-    return fmt::format("not placed until {} nodes have started", status.at("initial_node_count").get<size_t>());
+    const auto nodes = status.value("starting_nodes", std::vector<NodeId>());
+    return fmt::format("not placed until {} nodes have started{}", status.at("initial_node_count").get<size_t>(),
+                       nodes.empty() ? "" : "; the nodes " + FormatNodeList(nodes) + " have");
   }
   std::string text = fmt::format("{} clean, {} degraded, {} unavailable", health.clean_group_count,
                                  health.serving_group_count - health.clean_group_count,

@@ -25,3 +25,19 @@ def test_status_with_index_servers_reports_the_missing_nodes(has_trigger):
         result = deployment.run("status", "--timeout-s", 5, check=False)
     assert result.returncode == OK or b"no reply before the timeout" in result.stderr, result
     assert_promise(result.returncode == OK and b"not placed until 6 nodes" in result.stdout, result)
+
+
+def test_status_names_the_started_nodes_and_an_absent_etcd():
+    with Deployment() as deployment:
+        deployment.create(group_count=24)
+        deployment.start_monitors()
+
+        def has_status(text):
+            result = deployment.run("status", "--timeout-s", 5, check=False)
+            return result.returncode == OK and text in result.stdout
+
+        wait_until(lambda: has_status(b"THE MAP CANNOT CHANGE"), "a report without etcd")
+        assert has_status(b"etcd does not answer") and has_status(b"groups     unknown")
+        deployment.start_etcd()
+        start_nodes(deployment, range(5))
+        wait_until(lambda: has_status(b"the nodes 0-4 have"), "the started nodes are named")

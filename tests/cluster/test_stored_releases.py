@@ -132,7 +132,8 @@ def test_cluster_of_release_030_opens(unstarted_cluster, map_source):
         s3 = Endpoint.from_cluster(cluster).create_client()
         verify_and_delete_versions(s3)
         verify_s3_objects(s3)
-        cluster.run("quarantine", "restore", "forked")
+        # Release 0.3.0 kept no trace of the delete of an absent key, so only the operator can rule one out.
+        cluster.run("quarantine", "restore", "forked", "--create")
         assert cluster.get_object("forked") == FORKED_VALUE
 
 

@@ -61,6 +61,19 @@ size_t CountFullGroups(const ClusterView& view) {
   });
 }
 
+// Counts the payloads that stand-ins lack and do not pull, since 2 targets have them and the third may yet return.
+uint64_t CountPostponedObjects(const ClusterView& view) {
+  const ClusterMap& map = view.GetMap();
+  uint64_t count = 0;
+  for (const GroupId group : map.groups.GetIds()) {
+    const GroupRow& row = map.groups[group];
+    const GroupHealth* health = row.stand_in == kNoNode ? nullptr : view.reports.FindHealth(group);
+    const auto is_up = [&](NodeId target) { return map.GetNode(target).up; };
+    if (health != nullptr && std::ranges::count_if(row.targets, is_up) == kQuorumSize) count += health->missing_count;
+  }
+  return count;
+}
+
 json DescribeNodes(const ClusterView& view) {
   const ClusterMap& map = view.GetMap();
   std::vector<size_t> target_counts(map.nodes.size());
@@ -303,6 +316,8 @@ json DescribeCluster(const ClusterView& view) {
   result["degraded_group_count"] = health.serving_group_count - health.clean_group_count;
   result["unavailable_group_count"] = health.group_count - health.serving_group_count;
   result["initial_node_count"] = view.options.initial_node_count;
+  result["is_map_loaded"] = view.log.IsLoaded();
+  result["starting_nodes"] = view.planner.ListStartingNodes();
   result["cluster_version"] = map.settings.GetVersion();
   json& outdated = result["outdated_servers"] = json::array();
   for (const PeerId server : ListOutdatedServers(view.options, view.log, view.arbiter)) {
@@ -312,9 +327,9 @@ json DescribeCluster(const ClusterView& view) {
   result["recovery_bytes_per_s"] = map.settings.GetRecoveryLimit();
   const double recovery_rate = view.reports.GetRecoveryRate();
   result["recovery_objects_per_s"] = recovery_rate;
-  result["recovery_remaining_s"] = health.missing_count > 0 && recovery_rate > 0
-                                       ? json(static_cast<double>(health.missing_count) / recovery_rate)
-                                       : json();
+  const uint64_t pulled_count = health.missing_count - std::min(health.missing_count, CountPostponedObjects(view));
+  result["recovery_remaining_s"] =
+      pulled_count > 0 && recovery_rate > 0 ? json(static_cast<double>(pulled_count) / recovery_rate) : json();
   const MapStoreHealth store = AssessMapStore(view);
   result["map_store"] = kMapStoreStateNames.at(static_cast<size_t>(store.state));
   if (store.state != MapStoreState::kOk) result["map_store_error"] = store.cause;

@@ -41,6 +41,14 @@ json ParseRequest(const std::string& request) {
   return json::parse(request, [](int depth, json::parse_event_t, json&) { return depth < int{kMaxRequestDepth}; });
 }
 
+bool IsStatusRequest(const std::string& request) {
+  try {
+    return ParseRequest(request).at("command") == "status";
+  } catch (const json::exception&) {
+    return false;
+  }
+}
+
 std::optional<TimePoint> FindDeadline(const std::string& request) {
   try {
     const auto deadline_us = ParseRequest(request).at("deadline_us").get<uint64_t>();
@@ -66,6 +74,7 @@ void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, boo
   };
   if (!is_leader) return pending.is_attempt ? refuse("does not lead") : void();
   if (!view_.log.IsLoaded()) {
+    if (IsStatusRequest(request.json) && !view_.log.GetStoreStatus().ok()) return RunRequest(pending);
     return refuse("has not loaded the map from etcd: " + view_.log.GetStoreStatus().message());
   }
   // This answers only with the failure. The request still waits, since a store that is merely slow may confirm it.

@@ -97,6 +97,12 @@ bool EpochPlanner::HaveAllNodesAsked() const {
   return known_count >= options_.initial_node_count || !state_.map.groups.empty();
 }
 
+std::vector<NodeId> EpochPlanner::ListStartingNodes() const {
+  std::vector<NodeId> nodes(admitted_boots_.size());
+  std::ranges::transform(admitted_boots_, nodes.begin(), &BootRequest::node);
+  return nodes;
+}
+
 // Whether no group can be serving, so that a boot gains nothing by being committed ahead of the others.
 bool EpochPlanner::IsColdStart() const {
   if (state_.map.groups.empty()) return true;

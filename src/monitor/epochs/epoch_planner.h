@@ -50,6 +50,8 @@ class EpochPlanner {
   // Begin and complete an epoch, such as one for an operator's command.
   EpochBuilder StartEpoch() const;
   void FinishEpoch(EpochBuilder& builder);
+  // Returns the nodes whose boots wait for an epoch.
+  std::vector<NodeId> ListStartingNodes() const;
 
  private:
   // The latest step of the balancer that changed nothing.
