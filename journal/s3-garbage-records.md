@@ -22,6 +22,8 @@ a new grace period, so each time it first handled the garbage records of all tho
 
 ## The one leak
 
+It has been [closed](bugs/s3-records-leak.md) since.
+
 Bytes that are written after the collection have no record. Their gateway then fails to commit the part, and deletes them itself. If it crashes first, they stay until the bucket is deleted. A gateway checks the upload again
 after the body, so this needs a pause or a delayed write of a whole grace period as well as the crash.
 

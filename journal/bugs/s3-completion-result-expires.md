@@ -14,4 +14,6 @@ A later check confirmed that growth: 200 completions of one key left 200 records
 since an expiry would bring this bug back. A repetition must be told from the completion of an aborted upload, which needs state for each.
 
 **Test.** `tests/s3/test_overlapping_requests.py` (`test_completion_can_be_repeated_after_the_upload_lifetime`),
-`SweeperTest.KeepsTheResultOfACompletionUntilItsBucketIsDeleted`.
+`SweeperTest.KeepsTheResultOfACompletionAfterItsPartsAreCollected`.
+
+The records [now expire](s3-records-leak.md), without a return of the 404.

@@ -142,8 +142,12 @@ class ClientCoreImpl final : public ClientCore {
       if (status.ok()) status = CheckFeedVersion(*context_);
       if (!status.ok()) return done(status);
       std::vector<FeedGroup> groups;
-      for (const GroupId group : ListLeavesOfRootsInRange(map, range))
-        groups.push_back({group, GetGroupRange(map, group)});
+      const auto is_full = [&map](Member voter) { return map.GetNode(voter.node).full; };
+      for (const GroupId group : ListLeavesOfRootsInRange(map, range)) {
+        const auto& voters = map.groups[group].voters;
+        const size_t full_count = std::ranges::count_if(voters, is_full);
+        groups.push_back({group, GetGroupRange(map, group), 2 * full_count > voters.size()});
+      }
       done(std::move(groups));
     });
   }

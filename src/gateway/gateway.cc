@@ -101,7 +101,8 @@ Status RunGateway(const GatewayOptions& options) {
       OpenClientAs(kAnyGateway, options.config_path, {.timeout = options.server.request_timeout}, pool);
   if (!background_client.ok()) return background_client.status();
   clients.push_back(*std::move(background_client));
-  background = std::make_unique<BackgroundService>(*clients.back(), options.sweep, options.cursors);
+  background =
+      std::make_unique<BackgroundService>(*clients.back(), options.sweep, options.cursors, shared.space_refusal_count);
 
   LimitStackSizeOfNewThreads();
   const BudgetSizer sizer(options.memory_budget_size);

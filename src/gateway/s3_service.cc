@@ -107,6 +107,7 @@ Task<HttpResponse> S3Service::HandleS3Request(const HttpRequest& http, ByteSourc
     record.operation = request ? GetOperationName(*request) : kUnknownOperation;
     record.status = is_abandoned ? kClientClosedStatus : response.status;
     record.error_code = error.code().name;
+    if (error.code() == kInsufficientStorage) ++shared_.space_refusal_count;
     const bool is_failure = record.status >= 500 && error.code() != kNotImplemented;
     // The query is left out: that of a presigned URL is a credential.
     std::string_view target = http.target;

@@ -23,6 +23,7 @@ struct SharedState {
   RequestMetrics metrics;
   PutSequencer put_sequencer;
   std::atomic<uint64_t> configuration_change_count = 0;
+  std::atomic<uint64_t> space_refusal_count = 0;  // Of the responses with InsufficientStorage.
 };
 
 // Authenticates S3 requests and runs them, on the thread of `executor`.

@@ -23,6 +23,12 @@ inline Metadata AddReclaimEntry(Metadata metadata) {
   return metadata;
 }
 
+// The same for a put that is one of many, so that it gets a smaller share of the reserve.
+inline Metadata AddBulkReclaimEntry(Metadata metadata) {
+  metadata[kReclaimMetadataName] = kBulkReclaimValue;
+  return metadata;
+}
+
 // Returns the condition that the key still has `version`, or is still absent.
 inline Condition RequireVersion(std::optional<Version> version) {
   return version ? Condition{Condition::Kind::kVersionEquals, *version} : Condition{Condition::Kind::kAbsent};

@@ -10,6 +10,7 @@ namespace kaskade {
 struct FeedGroup {
   GroupId group = 0;
   HashRange range;
+  bool is_full = false;  // The map marks most of its voters as full, so it refuses puts.
 };
 
 // Single pages of the feed, for a consumer that keeps its own cursors. Callbacks run like those of a Client.

@@ -172,18 +172,26 @@ Task<> WriteReplica(Replicas replicas, size_t replica, Replies replies) {
     if (confirmed_lineage < lineage) co_await RaiseClaim(replicas, replica, replies.highest_claim);
     Metadata metadata = EncodeRecord(revision.record);
     metadata[kLineageName] = Encode(std::max(confirmed_lineage, lineage));
-    if (revision.text.empty()) metadata = AddReclaimEntry(std::move(metadata));
     const Condition condition = RequireVersion(info ? std::optional(info->version) : std::nullopt);
-    const std::optional<Version> version = co_await replicas.storage.Put(key, revision.text, metadata, condition);
+    const std::optional<Version> version =
+        co_await replicas.storage.Put(key, revision.text, AddReclaimEntry(std::move(metadata)), condition);
     if (version) co_return;
   }
   ThrowTooManyConflicts();
 }
 
-Task<> WriteQuorum(Replicas replicas, Replies replies, size_t success_count) {
+void StartRepair(const Replicas& replicas, const Replies& replies) {
   TaskGroup writes(replicas.storage);
   for (size_t replica = 0; replica < kReplicaCount; ++replica) writes.Start(WriteReplica(replicas, replica, replies));
-  co_await writes.WaitForSuccesses(success_count);
+}
+
+Task<> WriteReplicaOfChange(Replicas replicas, size_t replica, Replies replies, std::shared_ptr<size_t> refusal_count) {
+  try {
+    co_await WriteReplica(replicas, replica, std::move(replies));
+  } catch (const S3Error& error) {
+    if (error.code() == kInsufficientStorage) ++*refusal_count;
+    throw;
+  }
 }
 
 // Completes a write that was interrupted, and restores lost replicas, also if they reply after the quorum.
@@ -196,7 +204,7 @@ Task<> RepairAfterRead(Replicas replicas, TaskGroup reads, std::shared_ptr<Repli
       if (first_replies->has_dropped_text) co_return;
       replies.newest = first_replies->newest;
     }
-    if (replies.HasQuorum()) co_await WriteQuorum(replicas, std::move(replies), 0);
+    if (replies.HasQuorum()) StartRepair(replicas, replies);
   } catch (const S3Error& error) {
     spdlog::debug("left the replicas of a document to the next read: {}", EscapeText(error.what()));
   }
@@ -239,15 +247,23 @@ Task<> BucketDocument::Write(std::string text) {
       std::max({replies.newest.record.sequence, replies.highest_claim, executor.ReadClock().unix_us}) + 1;
   replies.highest_claim = sequence;
   replies.newest = {{sequence, executor.GenerateRandomHex(8)}, Bytes::FromString(std::move(text))};
+  TaskGroup claims(storage_);
+  for (size_t replica = 0; replica < kReplicaCount; ++replica) claims.Start(RaiseClaim(replicas, replica, sequence));
+  co_await claims.WaitForSuccesses(kWriteQuorum);
+  TaskGroup writes(storage_);
+  const auto refusal_count = std::make_shared<size_t>();
+  for (size_t replica = 0; replica < kReplicaCount; ++replica)
+    writes.Start(WriteReplicaOfChange(replicas, replica, replies, refusal_count));
   try {
-    TaskGroup claims(storage_);
-    for (size_t replica = 0; replica < kReplicaCount; ++replica) claims.Start(RaiseClaim(replicas, replica, sequence));
-    co_await claims.WaitForSuccesses(kWriteQuorum);
-    co_await WriteQuorum(replicas, replies, kWriteQuorum);
+    // The change has no effect only if full disks refuse it at every replica.
+    while (writes.GetRunningCount() != 0 && *refusal_count + writes.GetRunningCount() == kReplicaCount)
+      co_await writes.WaitForEvent();
+    co_await writes.WaitForSuccesses(kWriteQuorum);
     // A repair of a replica that was lost meanwhile may have missed this revision.
     const std::array<uint64_t, kReplicaCount> lineages = co_await ReadLineages(replicas);
     if (lineages != replies.lineages) throw S3Error(kInternalError, "A group of its replicas has been restarted.");
   } catch (const S3Error& error) {
+    if (*refusal_count == kReplicaCount) throw;
     throw S3Error(kInternalError, "The change may have taken effect, or may still do so: {}", error.what());
   }
 }

@@ -20,8 +20,6 @@ static_assert(std::ranges::is_sorted(kSweptPrefixes));
 
 constexpr uint32_t kPageSize = 64;
 constexpr size_t kMaxDeletionTimeCount = 10'000;
-// The record is padded to this size, which exceeds that of any cursor, so that a full disk admits every update.
-constexpr size_t kRecordSize = 1500;
 
 BucketIdentity ExtractBucket(std::string_view key) {
   return ParseObjectKey(IsRoutedKey(key) ? GetRoutedKeyName(key) : key).first;
@@ -30,10 +28,10 @@ BucketIdentity ExtractBucket(std::string_view key) {
 }  // namespace
 
 Task<> BucketSweeper::RunPassIfDue() {
-  const std::optional<std::string> stored_cursor = co_await FindCursorIfDue();
+  const std::optional<std::string> stored_cursor = co_await cursor_.FindIfDue();
   if (!stored_cursor) co_return;
   std::string cursor = *stored_cursor;
-  bool has_turn = co_await SaveCursor(cursor);
+  bool has_turn = co_await cursor_.Save(cursor);
   try {
     if (has_turn && cursor.empty()) co_await RepairBuckets(storage_, buckets_);
   } catch (const S3Error& error) {  // One unreadable record must not stop the pass.
@@ -44,30 +42,10 @@ Task<> BucketSweeper::RunPassIfDue() {
     while (has_turn && cursor < end) {
       const std::optional<std::string> next_cursor = co_await SweepPage(prefix, cursor);
       cursor = next_cursor.value_or(end);
-      if (next_cursor) has_turn = co_await SaveCursor(cursor);
+      if (next_cursor) has_turn = co_await cursor_.Save(cursor);
     }
   }
-  if (has_turn) co_await SaveCursor(std::string());
-}
-
-Task<std::optional<std::string>> BucketSweeper::FindCursorIfDue() {
-  const std::optional<ObjectInfo> info = co_await storage_.Head(std::string(kSweepKey));
-  const std::optional<Version> version = info ? std::optional(info->version) : std::nullopt;
-  const TimePoint now = storage_.GetExecutor().ReadClock().now;
-  if (std::exchange(turn_version_, version) != version) turn_seen_time_ = now;
-  const std::optional<SweepRecord> record = info ? FindRecord<SweepRecord>(*info, kSweepRecordName) : std::nullopt;
-  if (!record) co_return std::string();
-  if (now - turn_seen_time_ < options_.interval) co_return std::nullopt;
-  co_return record->cursor;
-}
-
-Task<bool> BucketSweeper::SaveCursor(std::string cursor) {
-  SweepRecord record{std::move(cursor)};
-  record.padding.resize(kRecordSize - std::min(kRecordSize, Encode(record).size()));
-  const Metadata metadata = AddReclaimEntry(EncodeRecord(record, kSweepRecordName));
-  turn_version_ = co_await storage_.Put(std::string(kSweepKey), Bytes(), metadata, RequireVersion(turn_version_));
-  turn_seen_time_ = storage_.GetExecutor().ReadClock().now;
-  co_return turn_version_.has_value();
+  if (has_turn) co_await cursor_.Save(std::string());
 }
 
 Task<std::optional<std::string>> BucketSweeper::SweepPage(std::string_view prefix, std::string cursor) {

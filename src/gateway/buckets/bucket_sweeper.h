@@ -5,8 +5,11 @@
 #include <string>
 
 #include "gateway/buckets/bucket_catalog.h"
+#include "gateway/buckets/sweep_cursor.h"
 
 namespace kaskade::gateway {
+
+inline constexpr int kResultLifetimeDayCount = 30;
 
 struct SweepOptions {
   // The time between the end of one pass and the start of the next.
@@ -15,6 +18,8 @@ struct SweepOptions {
   std::chrono::seconds upload_lifetime = std::chrono::hours(7 * 24);
   // The parts of a replaced or deleted object stay this long, for downloads in progress.
   std::chrono::seconds reader_grace_period = std::chrono::hours(1);
+  // A completion can be repeated this long after the collection of its object's parts.
+  Duration result_lifetime = std::chrono::days(kResultLifetimeDayCount);
 };
 
 // Repairs the records of buckets, and deletes the keys that deleted buckets have left. It skips the keys of all other
@@ -30,10 +35,6 @@ class BucketSweeper {
   Task<> RunPassIfDue();
 
  private:
-  // Returns the cursor of the cluster's pass, if this sweeper has seen it unchanged for the interval.
-  Task<std::optional<std::string>> FindCursorIfDue();
-  // Returns false if another gateway has taken the turn.
-  Task<bool> SaveCursor(std::string cursor);
   // Handles some keys at `prefix` after `cursor`. Returns the new cursor, or nothing at the end of the prefix.
   Task<std::optional<std::string>> SweepPage(std::string_view prefix, std::string cursor);
   // Whether the keys of `bucket` at `prefix` may be deleted now.
@@ -45,8 +46,7 @@ class BucketSweeper {
   Storage& storage_;
   const SweepOptions options_;
   BucketCatalog buckets_;
-  std::optional<Version> turn_version_;
-  TimePoint turn_seen_time_;  // When this sweeper first read or wrote `turn_version_`.
+  SweepCursor cursor_{storage_, kSweepKey, options_.interval};
   // By ID, when this sweeper first saw that a bucket with remaining parts was deleted.
   std::map<std::string, TimePoint> deletion_seen_times_;
 };

@@ -80,6 +80,12 @@ TEST_P(RecordRollbackTest, FailedWriteOfADocumentNeverOverridesALaterOne) {
   for (int read = 0; read < 20; ++read) EXPECT_EQ(client_.Run(document_.Read()), "");
 }
 
+TEST_P(RecordRollbackTest, DocumentThatEveryReplicaRefusesHasNoEffect) {
+  client_.is_full = true;
+  EXPECT_EQ(WriteDocument("refused"), "InsufficientStorage");
+  EXPECT_THAT(cluster_.GetKeys(kDocumentPrefix), testing::IsEmpty());
+}
+
 TEST_P(RecordRollbackTest, ReplicaOfARestartedGroupCountsOnlyAfterItsRepair) {
   ASSERT_EQ(WriteDocument("old"), kOk);
   SaveBackup();

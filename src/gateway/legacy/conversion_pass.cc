@@ -10,6 +10,7 @@ namespace kaskade::gateway::legacy {
 namespace {
 
 constexpr uint32_t kPageSize = 1000;
+constexpr Duration kRepetitionDelay = 24h;
 
 bool IsPartData(const ObjectInfo& entry) { return !ExtractDataId(entry.key).empty(); }
 
@@ -38,19 +39,20 @@ Task<> ConversionPass::RunIfDue() {
   for (bool continues = true; continues;) {
     const std::optional<ObjectInfo> info = co_await storage_.Head(std::string(kConversionKey));
     const std::optional<Version> version = info ? std::optional(info->version) : std::nullopt;
-    const auto record =
-        (info ? FindRecord<ConversionRecord>(*info, kRecordName) : std::nullopt).value_or(ConversionRecord());
-    if (record.is_finished) co_return;  // Not cached: a restore of the site can undo it.
+    auto record = (info ? FindRecord<ConversionRecord>(*info, kRecordName) : std::nullopt).value_or(ConversionRecord());
     if (record.cursor.empty()) {
+      // Not cached: a restore of the site can undo it.
+      if (record.is_finished && !std::exchange(record.has_work, false)) co_return;
       const TimePoint now = storage_.GetExecutor().ReadClock().now;
       if (std::exchange(idle_version_, version) != version || !idle_start_time_) idle_start_time_ = now;
-      if (now - *idle_start_time_ < pause_) co_return;
+      if (now - *idle_start_time_ < (record.is_finished ? kRepetitionDelay : pause_)) co_return;
     }
     continues = co_await RunStep(record, version);
   }
 }
 
 Task<bool> ConversionPass::RunStep(ConversionRecord record, std::optional<Version> version) {
+  const bool is_repetition = record.is_finished;
   const ListPage page = co_await ListUploads(record.cursor);
   // The gateway that claims a page may crash. So a page of the last pass is checked first, and claimed afterwards.
   const bool claims_first = record.has_work || !std::ranges::all_of(page.objects, IsPartData);
@@ -63,13 +65,14 @@ Task<bool> ConversionPass::RunStep(ConversionRecord record, std::optional<Versio
     record.cursor = page.objects.back().key;
   } else {
     if (!record.has_work) co_await ConvertIndexedUploads(storage_, std::string(kUploadIndexPrefix));
-    record = {.is_finished = !record.has_work};
+    record = {.has_work = !record.has_work && !is_repetition, .is_finished = !record.has_work};
   }
   version = co_await storage_.Put(std::string(kConversionKey), Bytes(), AddReclaimEntry(EncodeRecord(record)),
                                   RequireVersion(version));
   if (!version) co_return claims_first;
   if (claims_first) co_await ConvertUploads(page.objects);
-  if (record.is_finished) spdlog::info("no multipart upload of an earlier release is left to convert");
+  if (record.is_finished && !is_repetition)
+    spdlog::info("no multipart upload of an earlier release is left to convert");
   co_return page.truncated;
 }
 

@@ -11,8 +11,10 @@ namespace kaskade::gateway::legacy {
 inline constexpr std::string_view kConversionKey = ".s3/conversion";
 
 struct ConversionRecord {
-  std::string cursor;     // The last native key that a gateway has claimed; empty between passes.
-  bool has_work = false;  // This pass has found something to convert, so another must check the result.
+  std::string cursor;  // The last native key that a gateway has claimed; empty between passes.
+  // This pass has found something to convert, so another must check the result. Between the passes of a finished
+  // conversion, its repetition is still to come.
+  bool has_work = false;
   bool is_finished = false;
 };
 
@@ -20,7 +22,8 @@ struct ConversionRecord {
 Task<bool> HasUnconvertedUploads(Storage& storage);
 
 // Converts all multipart uploads of earlier releases. Every gateway has one, and each claims the next page of keys by
-// compare-and-swap. The conversion is finished once a whole pass has found only the bytes of parts. Not thread-safe.
+// compare-and-swap. The conversion is finished once a whole pass has found only the bytes of parts. A day later one
+// more pass looks for late writes of old gateways. Not thread-safe.
 class ConversionPass {
  public:
   // A pass starts once this gateway has seen none for `pause`. By then the last writes of old gateways have arrived.

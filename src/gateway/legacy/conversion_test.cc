@@ -192,6 +192,24 @@ TEST_F(ConversionTest, PassRunsAgainAfterARestoreOfTheSite) {
   }
 }
 
+TEST_F(ConversionTest, UploadThatFollowsTheEndOfTheConversionIsConvertedByItsOnlyRepetition) {
+  ConversionPass conversion(cluster_.second.storage, 0s);
+  const auto run_days = [&] {
+    for (int day = 0; day < 8; ++day) {
+      client_.Run(conversion.RunIfDue());
+      client_.AdvanceTime(25h);
+    }
+  };
+  client_.Run(conversion.RunIfDue());
+  ASSERT_TRUE(IsFinished());
+  CompleteUpload();
+  run_days();
+  EXPECT_TRUE(GetObject().info.metadata.contains(kGarbageKeyMetadataName));
+  client_.list_count = 0;
+  run_days();
+  EXPECT_EQ(client_.list_count, 0);
+}
+
 TEST_F(ConversionTest, PartsOfAnObjectThatLostItsMetadataStay) {
   CompleteUpload();
   GetObject().info.metadata.clear();

@@ -3,22 +3,26 @@
 #include "base/log.h"
 #include "client/library/client_loop.h"
 #include "gateway/lifecycle/bucket_lifecycle.h"
+#include "gateway/lifecycle/leftover_rules.h"
 
 namespace kaskade::gateway {
 
 BackgroundService::BackgroundService(Client& client, const SweepOptions& sweep_options,
-                                     const DelayedCursorOptions& cursor_options)
+                                     const DelayedCursorOptions& cursor_options,
+                                     const std::atomic<uint64_t>& space_refusal_count)
     : sweep_options_(sweep_options),
       executor_(GetClientLoop(client)),
       storage_(client, executor_),
+      feed_(GetFeedSource(client)),
       sweeper_(storage_, sweep_options),
       conversion_(storage_, sweep_options.reader_grace_period),
-      cursors_(storage_, GetFeedSource(client), cursor_options, [this, day_length = cursor_options.day_length] {
-        return LoadDelayedRules(storage_, buckets_, sweep_options_, day_length);
-      }) {}
+      cursors_(storage_, feed_, cursor_options,
+               [this, day_length = cursor_options.day_length] { return LoadRules(day_length); }),
+      early_collector_(storage_, feed_, space_refusal_count) {}
 
 void BackgroundService::Start() {
-  for (const Job job : {Job::kSweeper, Job::kConversion, Job::kCursors}) SchedulePass(job, Duration::zero());
+  for (const Job job : {Job::kSweeper, Job::kConversion, Job::kCursors, Job::kEarlyCollection})
+    SchedulePass(job, Duration::zero());
 }
 
 void BackgroundService::Stop() {
@@ -43,6 +47,11 @@ void BackgroundService::WriteMetrics(MetricsWriter& writer) const {
                     static_cast<double>(counters.failure_count));
 }
 
+Task<DelayedRules> BackgroundService::LoadRules(Duration day_length) {
+  DelayedRules rules = co_await LoadDelayedRules(storage_, buckets_, sweep_options_, day_length);
+  co_return AddLeftoverRules(std::move(rules), storage_, feed_, sweep_options_);
+}
+
 void BackgroundService::SchedulePass(Job job, Duration delay) {
   storage_.Schedule(delay, [this, job] {
     if (scope_->IsCancelled()) return;
@@ -61,14 +70,17 @@ Task<> BackgroundService::RunPass(Job job) {
     if (!scope_->IsCancelled()) spdlog::warn("S3 sweep: {}", EscapeText(error.what()));
   }
   if (--running_count_ == 0 && scope_->IsCancelled()) stopped_.set_value();
-  if (!scope_->IsCancelled()) SchedulePass(job, has_backlog ? Duration::zero() : sweep_options_.interval);
+  const Duration interval = job == Job::kEarlyCollection ? EarlyCollector::kInterval : sweep_options_.interval;
+  if (!scope_->IsCancelled()) SchedulePass(job, has_backlog ? Duration::zero() : interval);
 }
 
 Task<bool> BackgroundService::RunJob(Job job) {
   const bool supports_batches = co_await storage_.CheckBatchSupport();
   if (!supports_batches) co_return false;
   if (job == Job::kCursors) co_return co_await cursors_.RunPassIfDue();
-  Task<> pass = job == Job::kSweeper ? sweeper_.RunPassIfDue() : conversion_.RunIfDue();
+  Task<> pass = job == Job::kSweeper      ? sweeper_.RunPassIfDue()
+                : job == Job::kConversion ? conversion_.RunIfDue()
+                                          : early_collector_.RunPassIfDue();
   co_await pass;
   co_return false;
 }

@@ -6,7 +6,7 @@
 #include "base/instrumentation.h"
 #include "base/log.h"
 #include "client/object_codec.h"
-#include "gateway/runtime/completion.h"
+#include "gateway/lifecycle/feed_reads.h"
 #include "gateway/runtime/task_group.h"
 
 namespace kaskade::gateway {
@@ -23,17 +23,6 @@ constexpr Duration kStepTimeout = 5s;
 bool IsOldByWallClock(const kaskade::ObjectRecord& record, const FeedPage& page, uint64_t age_us) {
   const uint64_t time_us = record.modified_unix_us;
   return (time_us > page.unix_us ? time_us - page.unix_us : page.unix_us - time_us) >= age_us;
-}
-
-// Returns nothing if the group has been split.
-Task<std::optional<FeedPage>> AwaitPage(Executor& executor, FeedSource& feed, FeedQuery query, uint32_t limit,
-                                        FeedFilter filter) {
-  Completion<Result<FeedPage>> read(
-      executor, [&](auto done) { feed.ReadFeedPage(query, limit, std::move(filter), std::move(done)); });
-  Result<FeedPage> page = co_await read;
-  if (page.code() == StatusCode::kNotFound) co_return std::nullopt;
-  if (!page.ok()) throw S3Error(kServiceUnavailable, "{}", page.status().message());
-  co_return *std::move(page);
 }
 
 }  // namespace
@@ -77,18 +66,16 @@ Task<bool> DelayedCursors::RunPassIfDue() {
 
 Task<> DelayedCursors::RunTurnIfDue(Range& range) {
   range.has_backlog = false;
-  Completion<Result<std::vector<FeedGroup>>> listing(
-      storage_.GetExecutor(), [&](auto done) { feed_.ListFeedGroups(range.hashes, std::move(done)); });
-  const Result<std::vector<FeedGroup>> groups = co_await listing;
-  if (!groups.ok() || groups->empty()) co_return;
+  const std::vector<FeedGroup> groups = co_await AwaitGroups(storage_.GetExecutor(), feed_, range.hashes);
+  if (groups.empty()) co_return;
   if (const bool is_due = co_await LoadIfDue(range); !is_due) co_return;
   const std::shared_ptr<const RuleTable> table = co_await LoadRules();
-  range.state->SetGroups(*groups);
+  range.state->SetGroups(groups);
   range.state->SetRules(table->keys, table->is_complete, range.lagging_rules);
-  co_await AddCheckpoint(range, *groups);
+  co_await AddCheckpoint(range, groups);
   if (const bool has_turn = co_await SaveState(range); !has_turn) co_return;
   ++counters_.turn_count;
-  const bool has_acted = co_await AdvanceCursors(range, *groups, *table);
+  const bool has_acted = co_await AdvanceCursors(range, groups, *table);
   // Otherwise the next turn saves the cursors, and another gateway would only scan these few records again.
   if (has_acted || range.has_backlog) co_await SaveState(range);
   if (range.has_backlog) range.due_time = GetTime();

@@ -7,6 +7,7 @@
 #include "gateway/lifecycle/rule_permission.h"
 #include "gateway/multipart/upload_records.h"
 #include "gateway/runtime/task_group.h"
+#include "gateway/versions/version_keys.h"
 #include "map/retained_key.h"
 #include "wire/key_access.h"
 
@@ -79,6 +80,14 @@ Task<GarbageState> ReadGarbageState(Storage& storage, const ObjectInfo& garbage)
   co_return current && current->version == garbage.version ? GarbageState::kCollectable : GarbageState::kOutdated;
 }
 
+// Returns the record that queues `result` for ExpireResult, which has skipped it while its object existed.
+SideRecord RenewResult(const ObjectInfo& result) {
+  SideRecord record{.key = result.key, .metadata = result.metadata};
+  if (const std::optional<Version> version_id = FindVersionId(result))
+    record.metadata[kVersionIdName] = Encode(*version_id);
+  return record;
+}
+
 Task<> QueueAgain(Storage& storage, const ObjectInfo& garbage) {
   KASKADE_COVER("s3_garbage_is_queued_again");
   if (KASKADE_PLANTED_BUG("s3_failed_collection_is_forgotten")) co_return;
@@ -111,9 +120,12 @@ Task<> CollectGarbage(Storage& storage, ObjectInfo garbage) {
   if (KASKADE_PLANTED_BUG("s3_records_deleted_before_data")) co_await DeleteRecords(storage, records);
   const bool is_data_deleted = co_await DeleteData(storage, keys, records);
   if (!is_data_deleted) co_return co_await QueueAgain(storage, garbage);
-  const size_t last_count = std::min(records.size(), kMaxSideRecordCount);
+  std::optional<ObjectInfo> result;
+  if (names_all_parts) result = co_await storage.Head(keys.GetResultKey());
+  const size_t last_count = std::min(records.size(), kMaxSideRecordCount - 1);
   co_await DeleteRecords(storage, std::span(records).subspan(last_count));
   Batch batch = MakeDeletes(std::span(records).first(last_count));
+  if (result) batch.side_records.push_back(RenewResult(*result));
   batch.conditions.push_back(RequireKeyVersion(garbage.key, garbage.version));
   co_await storage.DeleteBatch(garbage.key, std::move(batch));
 }
@@ -130,9 +142,7 @@ Task<> ExpireUpload(Storage& storage, ObjectInfo open_upload, RulePermission* pe
 }
 
 Task<> DeleteDiscardedParts(Storage& storage, UploadKeys keys) {
-  const std::string prefix =
-      KASKADE_PLANTED_BUG("s3_abort_deletes_attempts") ? keys.GetRecordPrefix() : keys.GetPartPrefix();
-  ListOptions options{.prefix = prefix, .limit = kDiscardPageSize, .hash = keys.hash};
+  ListOptions options{.prefix = keys.GetPartPrefix(), .limit = kDiscardPageSize, .hash = keys.hash};
   while (true) {
     const ListPage page = co_await storage.List(options);
     const bool is_deleted = co_await DeleteParts(storage, keys, page.objects);

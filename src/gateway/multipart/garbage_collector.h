@@ -22,7 +22,7 @@ std::vector<DelayedRule> MakeUploadRules(Storage& storage, Duration reader_grace
 
 // Deletes what `garbage`, a record at kGarbagePrefix, names, and then that version of it. If a part cannot be deleted,
 // or the object's key has a retained value, it writes the record again, which queues it behind the others.
-// Requires: it is older than the reader grace period.
+// Requires: it is older than the reader grace period, or the nodes refuse puts.
 Task<> CollectGarbage(Storage& storage, ObjectInfo garbage);
 
 // Aborts the upload of `open_upload`, a record at kOpenUploadPrefix, unless that has been written since. A lifecycle

@@ -135,11 +135,13 @@ TEST_F(GarbageCollectorTest, PartsThatAnAbortHasDeletedAreNotListedAsThoseOfAnOp
   EXPECT_EQ(client_.Run(TestGateway::GetOutcome(uploads.ListParts(upload, 0, 10))), "NoSuchUpload");
 }
 
-TEST_F(GarbageCollectorTest, KeepsTheResultOfACompletionUntilItsBucketIsDeleted) {
+TEST_F(GarbageCollectorTest, KeepsTheResultOfACompletionAfterItsPartsAreCollected) {
   const std::string upload_id = CompleteUpload();
   client_.Run(cluster_.first.Put("newer"));
   client_.Run(cluster_.second.Sweep(2));
   EXPECT_THAT(GetParts(), IsEmpty());
+  client_.read_counts.clear();
+  client_.Run(cluster_.second.Sweep(2));
   EXPECT_EQ(client_.read_counts[cluster_.GetKeys(kResultPrefix).at(0)], 0);
   EXPECT_EQ(client_.Run(cluster_.first.Complete(upload_id)), kOk);
   EXPECT_EQ(client_.Run(cluster_.first.Get()), "newer");

@@ -4,6 +4,8 @@
 #include "gateway/buckets/release_records.h"
 #include "gateway/legacy/open_upload_converter.h"
 #include "gateway/multipart/garbage_collector.h"
+#include "gateway/multipart/orphaned_parts.h"
+#include "gateway/multipart/result_expiry.h"
 #include "gateway/runtime/task_group.h"
 
 namespace kaskade::gateway {
@@ -11,7 +13,6 @@ namespace {
 
 // How long a request waits for deletes that only free space.
 constexpr Duration kCleanupTimeout = 5s;
-constexpr size_t kUploadIdTimeSize = 14;
 
 [[noreturn]] void ThrowNoSuchUpload() {
   throw S3Error(kNoSuchUpload, "The multipart upload does not exist. It may have been aborted or completed.");
@@ -135,11 +136,11 @@ Task<OpenUpload> MultipartStore::GetOpen(const ObjectName& name, std::string upl
   co_return std::move(upload.value());
 }
 
-Task<bool> MultipartStore::WriteAttempt(const UploadTarget& target, const std::string& data_id) {
-  if (KASKADE_PLANTED_BUG("s3_data_without_attempt")) co_return true;
+Task<std::optional<Version>> MultipartStore::WriteAttempt(const UploadTarget& target, const std::string& data_id) {
+  if (KASKADE_PLANTED_BUG("s3_data_without_attempt")) co_return Version();
   const SideRecord attempt = MakeAttemptRecord(target.keys, data_id);
   const WriteResult result = co_await storage_.PutBatch(attempt.key, Bytes(), attempt.metadata, RequireOpen(target));
-  co_return result.version.has_value();
+  co_return result.version;
 }
 
 // The attempt must be committed before the data. Its write overlaps all other steps before that.
@@ -148,10 +149,10 @@ Task<WrittenContent> MultipartStore::WritePart(const ObjectName& name, std::stri
   Executor& executor = storage_.GetExecutor();
   const UploadTarget guess = co_await GuessTarget(name, upload_id);
   PartRecord part{number, executor.GenerateRandomHex(kDataIdSize / 2)};
-  bool has_attempt = false;
+  std::optional<Version> attempt_version;
   std::optional<OpenUpload> found;
   std::optional<ContentWriter> writer;
-  const auto write_attempt = [&]() -> Task<> { has_attempt = co_await WriteAttempt(guess, part.data_id); };
+  const auto write_attempt = [&]() -> Task<> { attempt_version = co_await WriteAttempt(guess, part.data_id); };
   const auto receive_data = [&]() -> Task<> {
     found = co_await FindOpen(guess);
     if (!found) found = co_await GetOpen(name, upload_id);
@@ -163,17 +164,16 @@ Task<WrittenContent> MultipartStore::WritePart(const ObjectName& name, std::stri
   };
   co_await RunBoth(executor, write_attempt(), receive_data());
   const OpenUpload& upload = found.value();
-  if (!has_attempt || upload.bucket.id != guess.bucket.id) has_attempt = co_await WriteAttempt(upload, part.data_id);
-  if (!has_attempt) co_await RefuseEndedUpload(upload);
+  if (!attempt_version || upload.bucket.id != guess.bucket.id)
+    attempt_version = co_await WriteAttempt(upload, part.data_id);
+  if (!attempt_version) co_await RefuseEndedUpload(upload);
 
   const std::string data_key = writer.value().GetNativeKey();
-  co_await writer.value().Commit(Metadata(), Batch());
+  co_await writer.value().Commit(EncodePartOwner(upload.keys, number, attempt_version.value()), Batch());
   const std::optional<Version> version = co_await CommitPart(upload, part);
   if (version) co_return WrittenContent{std::move(part.content), upload.keys.GetPartKey(number), *version};
   KASKADE_COVER("s3_part_follows_the_end_of_its_upload");
-  if (!KASKADE_PLANTED_BUG("s3_late_part_keeps_its_data")) {  // Its attempt may have been collected already.
-    co_await RunOptionalTask(storage_, DeleteKey(storage_, data_key), kCleanupTimeout);
-  }
+  co_await RunOptionalTask(storage_, DeleteKey(storage_, data_key), kCleanupTimeout);
   co_await RefuseEndedUpload(upload);
   ThrowNoSuchUpload();
 }
@@ -282,6 +282,13 @@ Task<CompletedObject> MultipartStore::Complete(const ObjectName& name, std::stri
     if (object) co_return std::move(*object);
   }
   std::optional<CompletedObject> result = co_await FindResult(target);
+  bool may_be_expired = false;
+  if (!result) may_be_expired = co_await MayResultBeExpired(storage_, target.keys);
+  if (may_be_expired) {
+    throw S3Error(kInternalError,
+                  "The upload has ended too long ago to tell whether it was completed. If it was, its object has been "
+                  "replaced or deleted.");
+  }
   if (!result || !request.MatchesObject(*result)) ThrowNoSuchUpload();
   request.VerifyObject(*result);
   // Rule O: a completion that was never acknowledged may have lost its manifest. This read then fails.

@@ -50,7 +50,8 @@ class MultipartStore {
                                  const SourceFunction& open_source);
   // Returns the records of at most `limit` parts after the number `marker`.
   Task<ListPage> ListParts(const OpenUpload& upload, uint64_t marker, uint32_t limit);
-  // Repeating a successful completion succeeds, and writes nothing.
+  // Repeating a successful completion succeeds, and writes nothing. Once its result has expired, it is an
+  // InternalError.
   Task<CompletedObject> Complete(const ObjectName& name, std::string upload_id, const CompletionRequest& request);
   Task<> Abort(const ObjectName& name, std::string upload_id);
 
@@ -70,8 +71,8 @@ class MultipartStore {
   // Throws NoSuchUpload or NoSuchBucket, with the same requirement.
   Task<> RefuseEndedUpload(const UploadTarget& target);
 
-  // Returns false if the upload is not open.
-  Task<bool> WriteAttempt(const UploadTarget& target, const std::string& data_id);
+  // Returns nothing if the upload is not open.
+  Task<std::optional<Version>> WriteAttempt(const UploadTarget& target, const std::string& data_id);
   // Makes `part`, which is an attempt with its data, the current one of its number. Returns nothing if the upload has
   // ended; then the attempt has never been a part.
   Task<std::optional<Version>> CommitPart(const OpenUpload& upload, const PartRecord& part);

@@ -12,6 +12,7 @@
 namespace kaskade::gateway {
 
 inline constexpr size_t kUploadIdSize = 36;
+inline constexpr size_t kUploadIdTimeSize = 14;  // The hexadecimal digits of the creation time, with which it starts.
 inline constexpr size_t kDataIdSize = 20;
 
 // Each prefix is followed by NAME/BUCKET_ID/.

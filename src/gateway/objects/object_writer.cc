@@ -89,12 +89,14 @@ std::string GetPayloadKey(const Bucket& bucket, const std::string& key) {
   return bucket.IsVersioned() ? VersionKeys(bucket, key).GetNewVersionKey() : bucket.GetObjectKey(key);
 }
 
-// Deletes the object's key under the conditions of `batch`, with a delete marker if `bucket` is versioned.
-Task<WriteResult> WriteDeletion(Storage& storage, const Bucket& bucket, const std::string& key, Batch batch) {
+// Deletes the object's key under the conditions of `batch`, with a delete marker if `bucket` is versioned. The marker
+// gets `metadata` too.
+Task<WriteResult> WriteDeletion(Storage& storage, const Bucket& bucket, const std::string& key, Batch batch,
+                                Metadata metadata = Metadata()) {
   if (!bucket.IsVersioned()) return storage.DeleteBatch(bucket.GetObjectKey(key), std::move(batch));
   const VersionKeys keys(bucket, key);
-  const Metadata marker = {{kDeleteMarkerName, ""}};
-  return storage.PutBatch(keys.GetNewVersionKey(), Bytes(), marker, keys.AddNewVersion(std::move(batch), marker));
+  metadata.try_emplace(kDeleteMarkerName);
+  return storage.PutBatch(keys.GetNewVersionKey(), Bytes(), metadata, keys.AddNewVersion(std::move(batch), metadata));
 }
 
 // A delete marker keeps its bucket from being deleted, like an object.
@@ -400,13 +402,13 @@ Task<> ExpireObject(Storage& storage, BucketCatalog& buckets, RulePermission& pe
       // It may stand for a pointer, and its move would then replace the null version.
       if (IsUnresolvedVersion(object.version)) co_return;
       const VersionKeys keys(bucket, name.second);
-      version = co_await MoveToNullVersion(storage, keys, object);
+      version = co_await MoveToNullVersion(storage, keys, object, AddBulkReclaimEntry({}));
       if (!version) co_return;
     }
     Batch batch;
     if (!KASKADE_PLANTED_BUG("s3_expiry_ignores_version")) batch.conditions.push_back(RequireKeyVersion("", version));
     const BucketCatalog::WriteFunction delete_key = [&](Batch permitted_batch) {
-      return WriteDeletion(storage, bucket, name.second, std::move(permitted_batch));
+      return WriteDeletion(storage, bucket, name.second, std::move(permitted_batch), AddBulkReclaimEntry({}));
     };
     const BucketCatalog::WriteFunction write = [&](Batch fenced_batch) {
       return permission.Write(GetKeyHash(object.key), std::move(fenced_batch), delete_key);

@@ -54,6 +54,7 @@ Status ServeS3(const CommandLine& command_line, gateway::GatewayOptions options)
   options.credentials_file = *GetCredentialsPath(command_line, options.credentials_file);
   options.config_path = *config_path;
   options.cursors.interval = options.sweep.interval;
+  options.sweep.result_lifetime = gateway::kResultLifetimeDayCount * options.cursors.day_length;
   if (options.cursors.day_length != gateway::DelayedCursorOptions().day_length) {
     const Result<Config> config = LoadConfig(*config_path);
     if (!config.ok()) return config.status();

@@ -15,6 +15,7 @@ constexpr size_t kDigitCount = 16;  // Of the term, and of the index.
 Metadata MakePointerMetadata(Metadata metadata, std::string encoded_version_id) {
   if (!KASKADE_PLANTED_BUG("s3_pointer_owns_parts")) metadata.erase(kGarbageKeyMetadataName);
   metadata.erase(kMoveSourceMetadataName);
+  metadata.erase(kReclaimMetadataName);
   metadata[kTagMetadataName].replace(0, kObjectTagPrefix.size(), kPointerTagPrefix);
   metadata[kVersionIdName] = std::move(encoded_version_id);
   return metadata;

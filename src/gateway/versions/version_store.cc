@@ -34,6 +34,12 @@ Task<KeyState> ReadKeyState(Storage& storage, const VersionKeys& keys, Version v
   co_return state;
 }
 
+// Keeps `batch`, which ends `record`, from making its parts garbage: the primary puts no key that the batch writes.
+void KeepParts(const ObjectInfo& record, Batch& batch) {
+  const auto garbage_key = record.metadata.find(kGarbageKeyMetadataName);
+  if (garbage_key != record.metadata.end()) batch.side_records.push_back({garbage_key->second, /*is_delete=*/true});
+}
+
 // Returns the batch that deletes a version that is older than `successor`.
 Batch MakeNoncurrentDelete(const VersionKeys& keys, const ObjectInfo& successor) {
   Batch batch;
@@ -165,11 +171,13 @@ Task<std::optional<Version>> FindCurrentMarker(Storage& storage, const VersionKe
   co_return ParseKeyVersion(newest.front().key);
 }
 
-Task<std::optional<Version>> MoveToNullVersion(Storage& storage, const VersionKeys& keys, ObjectInfo object) {
+Task<std::optional<Version>> MoveToNullVersion(Storage& storage, const VersionKeys& keys, ObjectInfo object,
+                                               Metadata metadata) {
   ObjectInfo copy{.key = keys.GetVersionKey(kNullVersionId), .modified_unix_us = object.modified_unix_us};
   if (HasRecord(object)) copy.metadata = EncodeObjectRecord(DecodeRecord<ObjectRecord>(object));
   const auto garbage_key = object.metadata.find(kGarbageKeyMetadataName);
   if (garbage_key != object.metadata.end()) copy.metadata.insert(*garbage_key);
+  copy.metadata.insert(metadata.begin(), metadata.end());
   Batch batch;
   batch.conditions.push_back(RequireKeyVersion(object.key, object.version));
   batch.options.modified_unix_us = object.modified_unix_us;
@@ -188,11 +196,9 @@ Task<std::optional<Version>> MoveToNullVersion(Storage& storage, const VersionKe
 
   KASKADE_COVER("s3_object_becomes_null_version");
   batch.conditions.push_back(RequireKeyVersion(copy.key, copied.version));
-  // A write of the garbage key keeps the primary from putting it.
-  if (garbage_key != object.metadata.end() && !KASKADE_PLANTED_BUG("s3_null_version_loses_parts")) {
-    batch.side_records.push_back({garbage_key->second, /*is_delete=*/true});
-  }
-  const WriteResult replaced = co_await storage.PutBatch(pointer.key, Bytes(), pointer.metadata, std::move(batch));
+  if (!KASKADE_PLANTED_BUG("s3_null_version_loses_parts")) KeepParts(object, batch);
+  metadata.insert(pointer.metadata.begin(), pointer.metadata.end());
+  const WriteResult replaced = co_await storage.PutBatch(pointer.key, Bytes(), std::move(metadata), std::move(batch));
   co_return replaced.version;
 }
 
@@ -208,6 +214,21 @@ Task<> PreserveNullVersion(Storage& storage, const VersionKeys& keys) {
     const std::optional<Version> pointer_version = co_await MoveToNullVersion(storage, keys, *object);
     if (pointer_version) co_return;
   }
+}
+
+Task<> DeleteIfCopyOfUnmovedObject(Storage& storage, ObjectInfo version) {
+  if (ParseKeyVersion(version.key) != kNullVersionId || !HasRecord(version)) co_return;
+  const std::pair<BucketIdentity, std::string> name = VersionKeys::ParseName(version.key);
+  const std::optional<ObjectInfo> object = co_await storage.Head(name.first.GetObjectKey(name.second));
+  if (!object || IsPointer(*object) || !HasRecord(*object) || object->modified_unix_us != version.modified_unix_us ||
+      object->metadata.at(kRecordName) != version.metadata.at(kRecordName)) {
+    co_return;
+  }
+  Batch batch;
+  batch.conditions.push_back(RequireKeyVersion(object->key, object->version));
+  batch.conditions.push_back(RequireKeyVersion(version.key, version.version));
+  KeepParts(version, batch);
+  co_await storage.DeleteBatch(version.key, std::move(batch));
 }
 
 Task<bool> DeleteVersion(Storage& storage, const VersionKeys& keys, Version version_id, const VersionCheck& check) {

@@ -20,10 +20,15 @@ Task<std::vector<ObjectInfo>> ListKeyVersions(Storage& storage, const VersionKey
 Task<std::optional<Version>> FindCurrentMarker(Storage& storage, const VersionKeys& keys);
 
 // Moves `object`, which is no pointer, to the version `null`. Returns the native version of the pointer that has
-// replaced it, or nothing if another write has interfered. Requires: the bucket is versioned.
-Task<std::optional<Version>> MoveToNullVersion(Storage& storage, const VersionKeys& keys, ObjectInfo object);
+// replaced it, or nothing if another write has interfered. Its puts get `metadata` too. Requires: the bucket is
+// versioned.
+Task<std::optional<Version>> MoveToNullVersion(Storage& storage, const VersionKeys& keys, ObjectInfo object,
+                                               Metadata metadata = Metadata());
 // Returns once the object's key has been absent or a pointer, with the same requirement.
 Task<> PreserveNullVersion(Storage& storage, const VersionKeys& keys);
+
+// Deletes `version` if it is the copy that an interrupted MoveToNullVersion has left of the object at the object's key.
+Task<> DeleteIfCopyOfUnmovedObject(Storage& storage, ObjectInfo version);
 
 // Receives the record that is to be deleted, or nothing if the version does not exist, and throws to keep it.
 using VersionCheck = std::function<void(const std::optional<ObjectInfo>&)>;

@@ -128,10 +128,7 @@ void ClusterModel::StartRead(uint32_t caller, std::string key, Callback<Result<O
     const Group& group = GetGroup(key);
     Result<Object> result = Status(StatusCode::kNotFound, "");
     if (const Object* object = gateway::FindObject(group.objects, key)) result = *object;
-    if (DrawFailure(group)) {
-      result = Status(StatusCode::kUnavailable, "injected");
-      observer->HandleFault(caller);
-    }
+    if (DrawFailure(group)) result = Status(StatusCode::kUnavailable, "injected");
     KASKADE_TRACE(environment_, "    g{} read {:?}: {}", caller, key,
                   DescribeResult(result.ok() ? Result<Version>(result->info.version) : result.status()));
     SendReply(done, std::move(result));
@@ -141,7 +138,6 @@ void ClusterModel::StartRead(uint32_t caller, std::string key, Callback<Result<O
 void ClusterModel::StartWrite(uint32_t caller, Write write, Callback<Result<Version>> done) {
   Duration delay = environment_.DrawMessageDelay();
   if (DrawFailure(GetGroup(write.key))) {
-    observer->HandleFault(caller);
     const bool is_unknown = environment_.random.DrawFlag(0.8);
     const Status status(is_unknown ? StatusCode::kOutcomeUnknown : StatusCode::kUnavailable, "injected");
     KASKADE_TRACE(environment_, "    g{} write {:?}: {}", caller, write.key, DescribeResult(status));
@@ -150,17 +146,15 @@ void ClusterModel::StartWrite(uint32_t caller, Write write, Callback<Result<Vers
     delay = environment_.random.DrawFlag(0.5) ? environment_.DrawLongDelay() : 0s;
   }
   ++pending_write_count_;
-  environment_.Schedule(
-      delay, [this, caller, start_time = environment_.GetTime(), write = std::move(write), done = std::move(done)] {
-        --pending_write_count_;
-        const double split_probability = environment_.scenario.split_probability * (IsGroupLocalKey(write.key) ? 5 : 1);
-        if (split_probability != 0 && environment_.DrawFault(split_probability)) SplitGroup(Locate(write.key).group);
-        const Result<Version> result = ApplyWrite(caller, write);
-        if (result.ok()) observer->HandleWrite(caller, write, start_time);
-        if (result.code() == StatusCode::kNoSpace) observer->HandleFault(caller);
-        if (done) return SendReply(done, result);
-        if (result.ok()) KASKADE_COVER("s3_write_of_unknown_outcome_applied");
-      });
+  environment_.Schedule(delay, [this, caller, write = std::move(write), done = std::move(done)] {
+    --pending_write_count_;
+    const double split_probability = environment_.scenario.split_probability * (IsGroupLocalKey(write.key) ? 5 : 1);
+    if (split_probability != 0 && environment_.DrawFault(split_probability)) SplitGroup(Locate(write.key).group);
+    const Result<Version> result = ApplyWrite(caller, write);
+    if (result.ok()) observer->HandleWrite(write);
+    if (done) return SendReply(done, result);
+    if (result.ok()) KASKADE_COVER("s3_write_of_unknown_outcome_applied");
+  });
 }
 
 bool ClusterModel::HasSpace(const Write& write, const Object* current) const {

@@ -32,10 +32,8 @@ class ClusterModel {
   class Observer {
    public:
     virtual ~Observer() = default;
-    // Runs after `write`, which the gateway `caller` sent at `start_time`, has been applied.
-    virtual void HandleWrite(uint32_t caller, const Write& write, TimePoint start_time) = 0;
-    // Runs if a request of that gateway fails or is cancelled.
-    virtual void HandleFault(uint32_t caller) = 0;
+    // Runs after `write` has been applied.
+    virtual void HandleWrite(const Write& write) = 0;
   };
 
   explicit ClusterModel(Environment& environment);

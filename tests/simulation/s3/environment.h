@@ -42,7 +42,8 @@ class Environment : public EventQueue {
   Random random;
   const Scenario scenario;
   bool are_faults_active = false;
-  std::string failure;  // The first one.
+  bool has_refused_puts = false;  // Disks have been full under load, which suspends the reader grace period.
+  std::string failure;            // The first one.
 
  private:
   Task<> RecordFailure(Task<> task) {

@@ -4,6 +4,7 @@
 #include "base/instrumentation.h"
 #include "base/text.h"
 #include "gateway/lifecycle/bucket_lifecycle.h"
+#include "gateway/lifecycle/leftover_rules.h"
 #include "gateway/multipart/garbage_collector.h"
 #include "simulation/s3/history.h"
 #include "simulation/s3/http_codec.h"
@@ -108,21 +109,21 @@ Task<> GatewayProcess::RunSweep() {
       if (index == 0) co_await sweeper_.RunPassIfDue();
       if (index == 1) co_await conversion_.RunIfDue();
       for (bool has_backlog = index == 2; has_backlog && !has_crashed_;) has_backlog = co_await cursors_.RunPassIfDue();
+      if (index == 3) co_await early_collector_.RunPassIfDue();
     } catch (const gateway::S3Error& error) {
       KASKADE_TRACE(environment_, "g{} ends job {}: {}", id, index, error.what());
     }
   };
-  co_await gateway::RunConcurrently(*this, is_released ? 1 : 3, run_job);
+  co_await gateway::RunConcurrently(*this, is_released ? 1 : 4, run_job);
   is_sweeping_ = false;
 }
 
 Task<gateway::DelayedRules> GatewayProcess::LoadRules() {
   const gateway::SweepOptions& options = environment_.scenario.sweep;
   const Duration day_length = environment_.scenario.day_length;
-  if (day_length == Duration::zero()) {
-    co_return gateway::DelayedRules{MakeUploadRules(storage_, options.reader_grace_period, options.upload_lifetime)};
-  }
-  co_return co_await LoadDelayedRules(storage_, buckets_, options, day_length);
+  gateway::DelayedRules rules{MakeUploadRules(storage_, options.reader_grace_period, options.upload_lifetime)};
+  if (day_length != Duration::zero()) rules = co_await LoadDelayedRules(storage_, buckets_, options, day_length);
+  co_return AddLeftoverRules(std::move(rules), storage_, *this, options);
 }
 
 bool IsSentToReleasedGateways(const Request& request) {
@@ -160,7 +161,6 @@ Task<Response> GatewayProcess::RunReleasedRequest(const Request& request) {
 
 void GatewayProcess::Crash() {
   if (!std::exchange(has_crashed_, true)) KASKADE_TRACE(environment_, "FAULT g{} crashes", id);
-  cluster_.observer->HandleFault(id);
   pause_end_ = TimePoint();
 }
 
@@ -196,16 +196,11 @@ template <typename T>
 bool GatewayProcess::CheckCancellation(Callback<Result<T>>& done, StatusCode code) {
   const std::shared_ptr<CancellationScope> scope = CancellationScope::GetActive();
   if (has_crashed_ || (scope && scope->IsCancelled())) {
-    cluster_.observer->HandleFault(id);
     environment_.Schedule(0s, [done] { done(Status(StatusCode::kCancelled, "crashed or cancelled")); });
     return true;
   }
   if (!scope) return false;
-  const auto report_result = [this, scope, done = std::move(done)](Result<T> result) {
-    if (scope->IsCancelled()) cluster_.observer->HandleFault(id);
-    done(std::move(result));
-  };
-  const auto callback = std::make_shared<CancellableCallback<T>>(report_result, code);
+  const auto callback = std::make_shared<CancellableCallback<T>>(std::move(done), code);
   scope->Add(*callback);
   done = [callback](Result<T> result) { callback->Complete(std::move(result)); };
   return false;
@@ -276,7 +271,8 @@ void GatewayProcess::ListFeedGroups(HashRange range, Callback<Result<std::vector
   std::vector<FeedGroup> groups;
   for (const GroupId group : cluster_.ListLeaves(range)) {
     const HashRange group_range = cluster_.groups[group].range;
-    if (range.Contains({group_range.first, group_range.first})) groups.push_back({group, group_range});
+    if (range.Contains({group_range.first, group_range.first}))
+      groups.push_back({group, group_range, cluster_.IsFull()});
   }
   environment_.Schedule(0s, [done = std::move(done), groups] { done(groups); });
 }

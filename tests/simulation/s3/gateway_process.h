@@ -5,6 +5,7 @@
 
 #include "gateway/legacy/conversion_pass.h"
 #include "gateway/lifecycle/delayed_cursors.h"
+#include "gateway/multipart/early_collector.h"
 #include "gateway/s3_service.h"
 #include "simulation/s3/cluster_model.h"
 #include "support/gateway/released_gateway.h"
@@ -77,6 +78,7 @@ class GatewayProcess final : public Client, public gateway::Executor, public Fee
   gateway::BucketSweeper sweeper_;
   gateway::legacy::ConversionPass conversion_;
   gateway::DelayedCursors cursors_;
+  gateway::EarlyCollector early_collector_{storage_, *this, shared_state_.space_refusal_count};
   gateway::BucketCatalog released_buckets_{storage_};
   gateway::legacy::ReleasedGateway released_gateway_{storage_, released_buckets_};
 };

@@ -36,7 +36,7 @@ std::pair<UploadKeys, gateway::Manifest> ListNeededParts(const gateway::NativeOb
 
 }  // namespace
 
-void PartChecks::HandleWrite(uint32_t caller, const ClusterModel::Write& write, TimePoint start_time) {
+void PartChecks::HandleWrite(const ClusterModel::Write& write) {
   const TimePoint now = environment_.GetTime();
   const std::string deleted_id = gateway::GetMetadataValue(write.options.metadata, gateway::kDeletedBucketName);
   if (!deleted_id.empty()) deleted_bucket_ids_.insert(Decode<std::string>(deleted_id).value());
@@ -46,17 +46,11 @@ void PartChecks::HandleWrite(uint32_t caller, const ClusterModel::Write& write, 
     if (!record.is_delete || !record.key.starts_with(gateway::kOpenUploadPrefix)) continue;
     end_times_.try_emplace(UploadKeys::Parse(record.key).GetDataKey(""), now);
   }
-  const bool is_legacy_key = write.key.starts_with(gateway::legacy::kUploadPrefix) ||
-                             write.key.starts_with(gateway::legacy::kUploadIndexPrefix);
-  if (write.data && is_legacy_key && !write.options.metadata.contains(gateway::legacy::kFrozenRecordName)) {
-    legacy_write_time_ = now;
-  }
   if (!IsPartData(write.key)) return;
   if (write.data) {
     const auto end = end_times_.find(write.key.substr(0, write.key.size() - gateway::kDataIdSize));
     if (end == end_times_.end() || now < end->second + environment_.scenario.sweep.reader_grace_period) return;
     KASKADE_COVER("s3_part_data_follows_the_grace_period");
-    late_writes_[write.key] = {caller, start_time};
   } else if (const std::string reference = FindReference(write.key); !reference.empty()) {
     throw Failure("live part deleted: {:?} needs {:?}", reference, write.key);
   }
@@ -72,13 +66,6 @@ std::string PartChecks::FindReference(const std::string& data_key) const {
     }
   }
   return {};
-}
-
-bool PartChecks::MayLeak(const std::string& key) const {
-  const auto write = late_writes_.find(key);
-  if (write == late_writes_.end()) return false;
-  const auto fault = fault_times_.find(write->second.caller);
-  return fault != fault_times_.end() && fault->second >= write->second.start_time;
 }
 
 }  // namespace kaskade::simulation::s3

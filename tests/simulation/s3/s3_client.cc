@@ -120,7 +120,8 @@ Task<> S3Client::ReadBody(const Operation& operation, gateway::HttpResponse& htt
         process.GetFailedReadCount() != failed_read_count)
       co_return;
     // The version was current at some time after the request started.
-    if (environment_.GetTime() < operation.start_time + environment_.scenario.sweep.reader_grace_period) {
+    if (!environment_.has_refused_puts &&
+        environment_.GetTime() < operation.start_time + environment_.scenario.sweep.reader_grace_period) {
       throw Failure("download ends within the grace period: {}: {}", Describe(operation), error.what());
     }
     KASKADE_COVER("s3_download_outlasts_grace_period");

@@ -96,7 +96,6 @@ void DrawVersioning(KeyedRandom& random, Scenario& scenario) {
   using enum Action;
   scenario.has_versioning = true;
   scenario.supports_moves = random.Fork("moves").DrawFlag(0.6);
-  scenario.ends_full = false;  // A delete marker needs free space.
   scenario.request_count = 80;
   if (random.DrawFlag(0.3)) FocusOnRaces(scenario, {kPutObject, kDeleteObject, kDeleteObject, kGetObject});
   const size_t weight = 1 + scenario.actions.size() / 8;

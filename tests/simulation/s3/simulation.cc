@@ -26,9 +26,10 @@ constexpr int kSweepRoundCount = 8;
 // Returns true for the positions of the background jobs, the markers of converted uploads, the index of bucket names
 // and the tombstones of buckets.
 bool IsPermanentKey(std::string_view key) {
-  return IsGroupLocalKey(key) || key == gateway::kSweepKey || key == gateway::legacy::kConversionKey ||
-         key.starts_with(gateway::kRangeStatePrefix) || key.starts_with(gateway::kConversionMarkerPrefix) ||
-         key.starts_with(gateway::kBucketIndexPrefix) || key.starts_with(gateway::kBucketTombstonePrefix);
+  return IsGroupLocalKey(key) || key == gateway::kSweepKey || key == gateway::kEarlyCollectionKey ||
+         key == gateway::legacy::kConversionKey || key.starts_with(gateway::kRangeStatePrefix) ||
+         key.starts_with(gateway::kConversionMarkerPrefix) || key.starts_with(gateway::kBucketIndexPrefix) ||
+         key.starts_with(gateway::kBucketTombstonePrefix);
 }
 
 bool HasAllRecordsOfABucket(const std::map<std::string, Object>& objects) {
@@ -135,7 +136,6 @@ class Simulation {
     KASKADE_TRACE(environment_, "FAULTS END");
     while (!cluster_.IsSettled()) co_await environment_.Sleep(1s);
     if (!environment_.failure.empty()) throw Failure("{}", environment_.failure);
-    if (scenario_.released_request_count != 0) co_await RepeatConversionIfEarly();
     if (scenario_.ends_full) {
       KASKADE_TRACE(environment_, "FAULT the cluster is full");
       cluster_.full_end = kNever;
@@ -143,16 +143,6 @@ class Simulation {
     }
     co_await FinishUploads();
     co_await SweepRepeatedly();
-  }
-
-  // The conversion assumes that old gateways have stopped by its first pass. Here they may go on for longer, which must
-  // be safe, but leaves their later garbage to an operator who starts the conversion again.
-  Task<> RepeatConversionIfEarly() {
-    co_await environment_.Sleep(scenario_.max_delay);
-    const std::string key(gateway::legacy::kConversionKey);
-    gateways_.CrashAll(/*is_released=*/false);
-    while (!cluster_.IsSettled()) co_await environment_.Sleep(1s);
-    if (part_checks_.HasLegacyWriteAfterConversion()) cluster_.groups[cluster_.Locate(key).group].objects.erase(key);
   }
 
   void HandleExpiry(const std::string& key, TimePoint write_time) {
@@ -184,9 +174,6 @@ class Simulation {
       co_await environment_.Sleep(environment_.random.AddJitter(scenario_.sweep.interval));
       if (!IsWorkloadRunning()) co_return;
       const bool is_released = !client_.HasUpgradeEnded() && environment_.random.DrawFlag(0.5);
-      if (!is_released && client_.HasUpgradeStarted()) {
-        part_checks_.RecordConversionPass(environment_.GetTime() + scenario_.sweep.reader_grace_period);
-      }
       if (is_released || client_.HasUpgradeStarted()) co_await gateways_.GetGateway(index, is_released).RunSweep();
     }
   }
@@ -290,6 +277,7 @@ class Simulation {
       default:
         KASKADE_TRACE(environment_, "FAULT the cluster is full for {} s", ToSeconds(duration / 4));
         cluster_.full_end = environment_.GetTime() + duration / 4;
+        environment_.has_refused_puts = true;
         return true;
     }
   }
@@ -364,15 +352,6 @@ class Simulation {
     co_return versions;
   }
 
-  // An interrupted move leaves a second copy of the null version until the next write of its key.
-  bool IsCopyOfUnmovedObject(const std::string& key) const {
-    if (!key.starts_with(gateway::kVersionPrefix)) return false;
-    const auto [bucket, name] = gateway::VersionKeys::ParseName(key);
-    const Object* object =
-        gateway::FindObject(cluster_.groups[cluster_.Locate(key).group].objects, bucket.GetObjectKey(name));
-    return object != nullptr && !gateway::IsPointer(object->info);
-  }
-
   // Reads every object and version, and checks that the cluster stores no other object's or part's bytes.
   Task<> CheckStoredBytes() {
     uint64_t live_size = 0;
@@ -393,7 +372,7 @@ class Simulation {
     uint64_t stored_size = 0;
     std::string keys;
     for (const auto& [key, size] : cluster_.ListDataKeys()) {
-      if (MayStayForEver(key) || part_checks_.MayLeak(key) || IsCopyOfUnmovedObject(key)) continue;
+      if (MayStayForEver(key)) continue;
       stored_size += size;
       keys += fmt::format(" {:?}", key);
     }
@@ -464,8 +443,10 @@ class Simulation {
   }
 
   Task<> DeleteEverything() {
-    if (scenario_.day_length != Duration::zero() && !cluster_.IsFull()) co_await ExpireEverything();
-    co_await SendToObjects(Action::kDeleteObject);
+    if (scenario_.day_length != Duration::zero() && !(cluster_.IsFull() && scenario_.is_exhausted))
+      co_await ExpireEverything();
+    // A request's delete marker needs free space.
+    if (!scenario_.has_versioning || !cluster_.IsFull()) co_await SendToObjects(Action::kDeleteObject);
     const std::vector<StoredVersion> versions = co_await ListVersions();
     for (const StoredVersion& version : versions) {
       const Request deletion{.action = Action::kDeleteVersion, .object = version.object, .version_id = version.id};

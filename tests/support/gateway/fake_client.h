@@ -142,7 +142,7 @@ class FakeClient final : public Client, public Executor, public FeedSource {
 
   // One group has all keys.
   void ListFeedGroups(HashRange range, Callback<Result<std::vector<FeedGroup>>> done) override {
-    AddStep([=] { done(std::vector<FeedGroup>(range.first == 0 ? 1 : 0)); });
+    AddStep([=, this] { done(std::vector<FeedGroup>(range.first == 0 ? 1 : 0, {.is_full = is_full})); });
   }
 
   void ReadFeedPage(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done) override {

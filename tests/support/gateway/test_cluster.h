@@ -11,6 +11,7 @@
 #include "gateway/legacy/conversion_pass.h"
 #include "gateway/legacy/legacy_layout.h"
 #include "gateway/lifecycle/delayed_cursors.h"
+#include "gateway/lifecycle/leftover_rules.h"
 #include "gateway/multipart/garbage_collector.h"
 #include "gateway/multipart/multipart.h"
 #include "support/gateway/fake_client.h"
@@ -27,7 +28,8 @@ struct TestJobs {
   static constexpr Duration kCursorInterval = 10s;
 
   TestJobs(Storage& storage, FeedSource& feed, const SweepOptions& options)
-      : rules{MakeUploadRules(storage, options.reader_grace_period, options.upload_lifetime)},
+      : rules(AddLeftoverRules({MakeUploadRules(storage, options.reader_grace_period, options.upload_lifetime)},
+                               storage, feed, options)),
         sweeper(storage, options),
         conversion(storage, options.reader_grace_period),
         cursors(storage, feed, {.interval = kCursorInterval, .range_count = 1}, [this] { return LoadRules(); }) {}
