@@ -11,8 +11,8 @@ wait for memory, since the first read is then cut to that size.
 A repeated attempt also read to the end of the object. In that state its first chunk exceeded the request's reservation and was dropped, so `bytes=0-199999` of 300,000 bytes gave 503.
 A range with a fixed offset now keeps its length.
 
-**Open.** A suffix range or a whole object whose size varies can still give 503 in that state. The nodes have no read of a suffix, so the gateway would need the memory that the uploads wait for.
-That case of `test_puts_do_not_fail_a_range` is expected to fail.
+A suffix of an object whose size varies still gave 503 in that state, since the nodes have no read of a suffix and the cut read missed it. Its repeated read is no longer cut:
+it drops each chunk before the suffix as it arrives, and so reserves only the suffix. A larger range reserves a whole chunk after its second conflict, or each version of a growing object would exceed the reservation for the one before.
 
 **Cost.** After a conflict a get may read bytes that it does not send.
 

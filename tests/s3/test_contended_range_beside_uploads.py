@@ -5,7 +5,7 @@ import itertools
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from s3.endpoint import MIB, Endpoint, format_header, run_gateway
 from s3.test_overlapping_requests import repeat_in_background
 
@@ -18,7 +18,7 @@ VARYING_SIZES = range(140_000, 2_000_000, 140_000)
     [
         (0, [200_000], "-100"),
         (8, [200_000], "-100"),
-        pytest.param(8, VARYING_SIZES, "-100", marks=mark_known_issue("a read is cut to 128 KiB", is_certain=False)),
+        (8, VARYING_SIZES, "-100"),
         (8, [300_000], "0-199999"),
     ],
 )

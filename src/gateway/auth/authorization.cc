@@ -22,7 +22,7 @@ ObjectName AuthorizeUnsignedRequest(const Operation& operation, const S3Request&
 }
 
 Task<std::unique_ptr<ObjectReader>> OpenPublicObject(Context& context, const ObjectName& name,
-                                                     std::optional<ByteRange> expected_range) {
+                                                     std::optional<ExpectedRange> expected_range) {
   // As in S3, s3:GetObject does not allow this. Otherwise a deleted object would stay public.
   if (name.version_id) throw S3Error(kAccessDenied, "A version ID needs an access key that reaches the object.");
   std::unique_ptr<ObjectReader> reader =
@@ -89,7 +89,7 @@ Task<std::string> AuthorizePublicRead(ConfigurationCache& configurations, const 
 }
 
 Task<std::unique_ptr<ObjectReader>> OpenAuthorizedObject(Context& context, const ObjectName& name,
-                                                         std::optional<ByteRange> expected_range) {
+                                                         std::optional<ExpectedRange> expected_range) {
   if (context.credential == nullptr || !context.credential->CoversPrefix(name.bucket, name.key)) {
     return OpenPublicObject(context, name, expected_range);
   }

@@ -41,6 +41,6 @@ Task<std::string> AuthorizePublicRead(ConfigurationCache& configurations, const 
 // ObjectReader::Open. If the request depends on a policy, checks that again afterwards: the read may have waited past
 // a revocation, or found another bucket of the same name.
 Task<std::unique_ptr<ObjectReader>> OpenAuthorizedObject(Context& context, const ObjectName& name,
-                                                         std::optional<ByteRange> expected_range);
+                                                         std::optional<ExpectedRange> expected_range);
 
 }  // namespace kaskade::gateway

@@ -31,10 +31,11 @@ ContentSource CopySource::MakeContentSource(Algorithm checksum_algorithm) const 
 Task<CopySource> OpenCopySource(Context& context) {
   const ObjectName name = ParseCopySource(context.request.FindHeader("x-amz-copy-source").value_or(""));
   const ByteRange requested = GetCopyRange(context.request);
+  ByteRange expected_range = requested;
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     CopySource source;
     try {
-      source.reader = co_await OpenAuthorizedObject(context, name, requested);
+      source.reader = co_await OpenAuthorizedObject(context, name, expected_range);
     } catch (const DeleteMarkerError& error) {  // Its headers would describe the target.
       throw S3Error(name.version_id ? kInvalidRequest : kNoSuchKey, "Cannot copy the source: {}", error.what());
     }
@@ -48,6 +49,7 @@ Task<CopySource> OpenCopySource(Context& context) {
     const ByteRange range{requested.offset, source.size};
     const bool selected = co_await source.reader->SelectRange(range, ContentWriter::GetMemorySize(source.size));
     if (selected) co_return source;
+    expected_range = object.record.part_count == 0 ? requested : ObjectReader::kManifestRange;
   }
   ThrowTooManyConflicts();
 }

@@ -9,7 +9,6 @@
 namespace kaskade::gateway {
 namespace {
 
-constexpr uint64_t kChunkSize = uint64_t{1} << 20;  // The most that one read of a Download yields.
 constexpr size_t kMemorySizePerPart = 256;
 constexpr size_t kMaxUnreservedManifestSize = 128 * kMemorySizePerPart;
 
@@ -51,7 +50,8 @@ Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatal
 }
 
 Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
-                                                       std::optional<ByteRange> expected_range, ObjectCache* cache) {
+                                                       std::optional<ExpectedRange> expected_range,
+                                                       ObjectCache* cache) {
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     const Bucket bucket = co_await buckets.GetCached(name.bucket);
     auto reader = std::make_unique<ObjectReader>(storage, cache);
@@ -73,7 +73,7 @@ Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketC
 }
 
 Task<ObjectReader::ReadResult> ObjectReader::ReadRecord(const ObjectName& name,
-                                                        std::optional<ByteRange> expected_range) {
+                                                        std::optional<ExpectedRange> expected_range) {
   std::optional<ObjectInfo> info;
   // The null version is at the object's key until that has been a pointer.
   if (name.version_id.value_or(kNullVersionId) == kNullVersionId) info = co_await ReadKey(object_key_, expected_range);
@@ -95,21 +95,28 @@ Task<ObjectReader::ReadResult> ObjectReader::ReadRecord(const ObjectName& name,
   co_return object_.record.placeholder ? ReadResult::kAbsent : ReadResult::kFound;
 }
 
-Task<std::optional<ObjectInfo>> ObjectReader::ReadKey(std::string native_key, std::optional<ByteRange> expected_range) {
+Task<std::optional<ObjectInfo>> ObjectReader::ReadKey(std::string native_key,
+                                                      std::optional<ExpectedRange> expected_range) {
   native_key_ = std::move(native_key);
   std::optional<ObjectInfo> info;
   is_popular_.reset();
   download_.reset();
-  if (expected_range && !CheckPopularity(*expected_range)) {
+  if (expected_range && !CheckPopularity(expected_range->range)) {
+    auto [range, suffix_length] = *expected_range;
     // The bytes of a large object would be dropped again, unless an earlier attempt has reserved their memory.
     RequestScope* scope = co_await CurrentScope();
-    if (scope != nullptr && scope->GetMemory().GetSize() <= kMaxSmallReservation / 2 &&
+    if (suffix_length == 0 && scope != nullptr && scope->GetMemory().GetSize() <= kMaxSmallReservation / 2 &&
         scope->GetMemory().HasWaiters(MemoryClass::kBulk)) {
-      expected_range->length = std::min<uint64_t>(expected_range->length, kMaxSmallReservation / 2);
+      range.length = std::min<uint64_t>(range.length, kMaxSmallReservation / 2);
     }
-    download_ = co_await storage_.OpenDownload(native_key_, *expected_range);
-    download_range_ = *expected_range;
+    download_ = co_await storage_.OpenDownload(native_key_, range);
+    download_range_ = range;
     if (download_) info = download_->download->GetInfo();
+    if (info && suffix_length != 0 && info->size - std::min(info->size, range.offset) > suffix_length) {
+      download_range_ = {info->size - suffix_length, suffix_length};
+      const bool skipped = co_await SkipBytes(download_range_.offset - range.offset);
+      if (!skipped) download_.reset();
+    }
     if (download_) KeepDownloadIfReserved(scope, download_->first_chunk.size());
   } else if (cache_ != nullptr) {
     info = co_await cache_->heads.Head(storage_, native_key_);
@@ -206,7 +213,7 @@ Task<bool> ObjectReader::SkipBytes(uint64_t size) {
   Bytes& chunk = download_.value().first_chunk;
   try {
     while (size > chunk.size()) {
-      size -= chunk.size();
+      size -= std::exchange(chunk, Bytes()).size();
       chunk = co_await storage_.ReadChunk(*download_.value().download);
       if (chunk.empty()) ThrowShortObject();
     }

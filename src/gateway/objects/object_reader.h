@@ -38,14 +38,28 @@ Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatal
 [[noreturn]] void ThrowNoSuchKey();
 [[noreturn]] void ThrowPreconditionFailed();
 
+// The bytes to read together with an object's record.
+struct ExpectedRange {
+  ExpectedRange(ByteRange bytes, uint64_t suffix = 0)  // NOLINT(google-explicit-constructor)
+      : range(bytes), suffix_length(suffix) {}
+
+  ByteRange range;
+  uint64_t
+      suffix_length;  // Unless 0, all of `range` before the object's last `suffix_length` bytes is dropped at once.
+};
+
 // Reads one version of an object with bounded memory. If that version's bytes vanish, Read throws.
 class ObjectReader final : public ByteSource {
  public:
+  static constexpr uint64_t kChunkSize = uint64_t{1} << 20;  // The most that one read of a Download yields.
+  // The `expected_range` that reads the manifest of a multipart object together with its record.
+  static constexpr ByteRange kManifestRange{.offset = 0, .length = kChunkSize};
+
   // Reads the object's record and, in the same round trip, the start of `expected_range`. Throws NoSuchKey,
   // NoSuchVersion or DeleteMarkerError. With `cache`, the record of a popular object comes without bytes, so an
   // object that is replaced all the time needs an attempt without it.
   static Task<std::unique_ptr<ObjectReader>> Open(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
-                                                  std::optional<ByteRange> expected_range,
+                                                  std::optional<ExpectedRange> expected_range,
                                                   ObjectCache* cache = nullptr);
 
   ObjectReader(Storage& storage, ObjectCache* cache) : storage_(storage), cache_(cache) {}
@@ -72,8 +86,8 @@ class ObjectReader final : public ByteSource {
   enum class ReadResult : uint8_t { kFound, kAbsent, kChanged };
 
   // Follows a pointer, or goes to the version that `name` has.
-  Task<ReadResult> ReadRecord(const ObjectName& name, std::optional<ByteRange> expected_range);
-  Task<std::optional<ObjectInfo>> ReadKey(std::string native_key, std::optional<ByteRange> expected_range);
+  Task<ReadResult> ReadRecord(const ObjectName& name, std::optional<ExpectedRange> expected_range);
+  Task<std::optional<ObjectInfo>> ReadKey(std::string native_key, std::optional<ExpectedRange> expected_range);
   // Returns whether the read of `range` uses the cache. The first call for a native key decides that.
   bool CheckPopularity(ByteRange range);
   Task<bool> LoadCachedParts();

@@ -4,6 +4,7 @@
 #include "gateway/http/date.h"
 #include "gateway/request_options.h"
 #include "gateway/responses.h"
+#include "gateway/runtime/memory_budget.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -99,16 +100,26 @@ void AddPartAttributes(const S3Request& request, const Manifest& parts, XmlWrite
 }
 
 // Opens the object, and loads the list of its parts if `with_parts`.
-Task<std::unique_ptr<ObjectReader>> OpenObject(Context& context, std::optional<ByteRange> range, bool with_parts) {
+Task<std::unique_ptr<ObjectReader>> OpenObject(Context& context, std::optional<ExpectedRange> range, bool with_parts) {
   const ObjectName name = GetVersionedName(context);
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     std::unique_ptr<ObjectReader> reader = co_await OpenAuthorizedObject(context, name, range);
     bool loaded = true;
     if (with_parts) loaded = co_await reader->LoadParts();
     if (loaded) co_return reader;
+    range = ObjectReader::kManifestRange;
     context.cache = nullptr;
   }
   ThrowTooManyConflicts();
+}
+
+// Lets a consumer of `kaskade changes` order the object among the lines of its key.
+void AddChangeHeader(const Context& context, const ObjectReader& reader, HttpResponse& response) {
+  constexpr std::string_view kName = "x-kaskade-change";
+  if (context.credential == nullptr || !context.request.FindHeader(kName)) return;
+  response.AddHeader(kName, fmt::format("{} {}.{} {}", ParseObjectKey(reader.GetObjectKey()).first.id,
+                                        reader.GetObjectKeyVersion().term, reader.GetObjectKeyVersion().index,
+                                        reader.GetObject().modified_unix_us));
 }
 
 }  // namespace
@@ -118,7 +129,7 @@ Task<HttpResponse> HandleGetObject(Context& context) {
   const std::optional<RangeHeader> range = ParseRange(request.FindHeader("range").value_or(""));
   const std::optional<uint32_t> part_number = FindPartNumber(request);
   if (range && part_number) throw S3Error(kInvalidRequest, "A request cannot have both Range and partNumber.");
-  std::optional<ByteRange> expected_range = IsRevalidation(request) ? std::nullopt : PredictRange(request, range);
+  std::optional<ExpectedRange> expected_range = IsRevalidation(request) ? std::nullopt : PredictRange(request, range);
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     std::unique_ptr<ObjectReader> reader = co_await OpenObject(context, expected_range, part_number.has_value());
     const StoredObject& object = reader->GetObject();
@@ -126,6 +137,7 @@ Task<HttpResponse> HandleGetObject(Context& context) {
     HttpResponse response;
     AddObjectHeaders(request, object, response);
     AddVersionIdHeader(response, reader->GetVersionId());
+    AddChangeHeader(context, *reader, response);
     if (!CheckReadConditions(request, "", object)) {
       response.status = 304;
       co_return response;
@@ -151,7 +163,14 @@ Task<HttpResponse> HandleGetObject(Context& context) {
       // A read of more than the request has reserved may be dropped, so a range with a fixed offset keeps its length.
       const std::optional<ByteRange> fixed_range =
           range && selection.partial ? PredictRange(request, range) : std::nullopt;
-      expected_range = fixed_range.value_or(WidenRange(selection.range, attempt));
+      const uint64_t suffix_length = range && !range->first && selection.partial ? range->last.value() : 0;
+      expected_range = ExpectedRange(fixed_range.value_or(WidenRange(selection.range, attempt)), suffix_length);
+      if (record.part_count != 0) expected_range = ObjectReader::kManifestRange;
+      reader.reset();
+      // Each version of an object that grows would otherwise exceed the reservation for the one before it.
+      if (attempt != 0 && selection.range.length > kMaxSmallReservation) {
+        co_await ReserveMemory(context.storage.GetExecutor(), ObjectReader::kChunkSize);
+      }
       context.cache = nullptr;
       continue;
     }
