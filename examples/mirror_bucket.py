@@ -10,18 +10,23 @@ import hashlib
 import json
 import os
 import queue
+import re
 import sqlite3
 import sys
 import threading
 import time
+import traceback
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from types import SimpleNamespace
+from typing import Any, Iterator
 
 import boto3
 import botocore.session
+from boto3.s3.transfer import TransferConfig
 from botocore.auth import S3SigV4Auth
-from botocore.awsrequest import AWSRequest
+from botocore.awsrequest import AWSRequest, AWSResponse
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
@@ -44,6 +49,13 @@ MIGRATIONS = [
     CREATE TABLE tasks (kind, bucket_id, key, change, due_time, PRIMARY KEY (bucket_id, key));
     CREATE INDEX by_due_time ON tasks (due_time);
     CREATE TABLE loss_scans (first_hash, last_hash);""",
+    # The last write of a key to the target, while it or an earlier one has an unknown outcome and may yet take effect.
+    """CREATE TABLE writes (
+        key PRIMARY KEY,
+        abandon_time,  -- When an earlier write was found without a result; NULL if none was.
+        change,
+        result  -- The fingerprint that the last write has given the key; NULL until it has succeeded.
+    );""",
 ]
 IS_ROW = "bucket_id = :bucket_id AND key = :key"
 IS_OF_OTHER_BUCKET = "bucket_id != :bucket_id AND key = :key"
@@ -52,12 +64,43 @@ IS_TASK_IN_RANGE = "json_extract(change, '$.hash') BETWEEN :first_hash AND :last
 COPIED_HEADERS = ("cache-control", "content-disposition", "content-encoding", "content-language", "content-type",
                   "expires", "x-amz-meta-")
 HEADERS_METADATA_NAME = "mirrored-headers"  # Carries them through boto3, which would recode or refuse some.
-THREAD_COUNT = 8
+CHANGE_HEADER_NAME = "x-kaskade-change"
+ABSENT_FINGERPRINT = "absent"
+MULTIPART_THRESHOLD = 8 << 20
 BATCH_SIZE = 1000
 RETRY_INTERVAL_S = 10
-CHECK_DUE_TIME = 1  # Other new tasks have 0, and so run first.
+# A signature is valid for 15 minutes, the clocks may differ by as much, and the request then has its timeout.
+ABANDONED_WRITE_LIFETIME_S = 3600
+# A task's `due_time` is one of these, or a Unix time.
+SMALL_DUE_TIME, LARGE_DUE_TIME, CHECK_DUE_TIME, RETRY_DUE_TIME = range(4)
 
 Change = dict[str, Any]
+
+
+@dataclass
+class Pool:
+    """Runs the tasks whose `due_time` is in a range."""
+
+    min_due_time: float
+    max_due_time: float
+    thread_count: int
+    source: Any
+    target: Any
+
+    def __post_init__(self) -> None:
+        self.executor = ThreadPoolExecutor(self.thread_count)
+
+
+@dataclass
+class Attempt:
+    pool: Pool
+    change: Change
+    has_later_line: bool = False  # Its task may have been replaced since the start.
+    has_later_scan: bool = False
+
+
+class ObsoleteAttempt(Exception):
+    """A line has outdated what the attempt has read from the source."""
 
 
 def parse_version(text: str) -> tuple[int, ...]:
@@ -73,14 +116,31 @@ def is_denial(error: Exception) -> bool:
     return isinstance(error, ClientError) and get_status(error) in (404, 412)
 
 
-def has_object(client: Any, bucket: str, key: str) -> bool:
+def get_copied_headers(response: dict[str, Any]) -> dict[str, str]:
+    headers = response["ResponseMetadata"]["HTTPHeaders"]
+    return {name: value for name, value in sorted(headers.items()) if name.startswith(COPIED_HEADERS)}
+
+
+def format_fingerprint(etag: str, headers: dict[str, str]) -> str:
+    return json.dumps([etag, headers])
+
+
+def read_fingerprint(client: Any, bucket: str, key: str) -> str:
     try:
-        client.head_object(Bucket=bucket, Key=key)
+        response = client.head_object(Bucket=bucket, Key=key)
     except ClientError as error:
         if get_status(error) != 404:
             raise
-        return False
-    return True
+        return ABSENT_FINGERPRINT
+    return format_fingerprint(response["ETag"], get_copied_headers(response))
+
+
+def has_object(client: Any, bucket: str, key: str) -> bool:
+    return read_fingerprint(client, bucket, key) != ABSENT_FINGERPRINT
+
+
+def get_first_due_time(kind: str, change: Change) -> int:
+    return LARGE_DUE_TIME if kind == "put" and change.get("size", 0) >= MULTIPART_THRESHOLD else SMALL_DUE_TIME
 
 
 class ByteSigner(S3SigV4Auth):
@@ -98,11 +158,12 @@ class ByteSigner(S3SigV4Auth):
         return "\n".join(["AWS4-HMAC-SHA256", request.context["timestamp"], self.credential_scope(request), digest])
 
 
-def create_client(profile: str, endpoint: str) -> Any:
+def create_client(profile: str, endpoint: str, timeout_s: int = 60, attempt_count: int = 2) -> Any:
     core_session = botocore.session.get_session()
     core_session.get_component("response_parser_factory").set_parser_defaults(timestamp_parser=str)  # `Expires: never`
     session = boto3.Session(profile_name=profile, botocore_session=core_session)
-    config = Config(signature_version="s3v4", retries={"total_max_attempts": 2}, max_pool_connections=100)
+    config = Config(signature_version="s3v4", retries={"total_max_attempts": attempt_count}, read_timeout=timeout_s,
+                    max_pool_connections=250)
     client = session.client("s3", endpoint_url=endpoint, config=config)
 
     def expand_headers(request: Any, **_: Any) -> None:
@@ -116,41 +177,88 @@ def create_client(profile: str, endpoint: str) -> Any:
         ByteSigner(session.get_credentials().get_frozen_credentials(), "s3", client.meta.region_name).add_auth(signed)
         request.headers.update({name: value.encode("latin-1") for name, value in signed.headers.items()})
 
+    def send_without_key_in_result(request: Any, **_: Any) -> Any:
+        """boto3 cannot parse XML in which a key has a control character."""
+        expand_headers(request)
+        response = client._endpoint.http_session.send(request)
+        body = re.sub(rb"<Key>[^<]*</Key>", b"", response.content)
+        return AWSResponse(response.url, response.status_code, response.headers, SimpleNamespace(stream=lambda: [body]))
+
     client.meta.events.register("before-send.s3", expand_headers)
+    for operation in ("CreateMultipartUpload", "CompleteMultipartUpload"):
+        client.meta.events.register(f"before-send.s3.{operation}", send_without_key_in_result)
+    client.meta.events.register("before-sign.s3.GetObject",
+                                lambda request, **_: request.headers.add_header(CHANGE_HEADER_NAME, "1"))
     return client
 
 
 class Mirror:
+    """A thread holds `lock` except during its requests. A key has at most one attempt, whatever its `bucket_id`."""
+
     def __init__(self, arguments: argparse.Namespace) -> None:
-        self.source = create_client(arguments.source_profile, arguments.source_endpoint)
-        self.target = create_client(arguments.target_profile, arguments.target_endpoint)
+        source, target = ([getattr(arguments, f"{site}_{name}") for name in ("profile", "endpoint")]
+                          for site in ("source", "target"))
+        # First attempts time out early, so that objects of unavailable groups soon leave their threads to the others.
+        # boto3 repeats no put or delete, since that would hide a write with an unknown outcome.
+        first_clients = create_client(*source, 3, 1), create_client(*target, 3, 1)
+        self.retry_pool = Pool(RETRY_DUE_TIME, float("inf"), 16, create_client(*source), create_client(*target, 60, 1))
+        self.pools = [Pool(SMALL_DUE_TIME, SMALL_DUE_TIME, 64, *first_clients),
+                      Pool(LARGE_DUE_TIME, CHECK_DUE_TIME, 8, *first_clients), self.retry_pool]
+        self.multipart_target = create_client(*target)  # An upload completes once, however often that is requested.
+        self.completed_etags: dict[str, str] = {}  # By key; `upload_fileobj` returns nothing.
+        events = self.multipart_target.meta.events
+        events.register("before-parameter-build.s3.CompleteMultipartUpload",
+                        lambda params, context, **_: context.update(key=params["Key"]))
+        events.register("after-call.s3.CompleteMultipartUpload",
+                        lambda parsed, context, **_: self.completed_etags.update({context["key"]: parsed.get("ETag")}))
         self.target_bucket = arguments.target_bucket
         self.cursor_path = arguments.state_directory / "cursor"
-        self.has_input_ended = False
-        self.lock = threading.Lock()  # For the database and the output.
+        self.attempts: dict[str, Attempt] = {}  # By key.
+        self.input_end_time: float | None = None
+        self.failed_keys: set[str] = set()  # Since the end of the input.
+        self.lock = threading.Condition(threading.Lock())  # Notified at the end of an attempt.
         self.database = sqlite3.connect(arguments.state_directory / "objects.sqlite", check_same_thread=False)
         self.database.row_factory = sqlite3.Row
         self.execute("PRAGMA journal_mode = WAL")
         for version in range(self.execute("PRAGMA user_version")[0][0], len(MIGRATIONS)):
             self.database.executescript(f"BEGIN; {MIGRATIONS[version]} PRAGMA user_version = {version + 1}; COMMIT;")
-        self.execute("UPDATE tasks SET due_time = 0")
+        self.expedite_retries()
 
     def execute(self, statement: str, parameters: Any = (), commits: bool = False) -> list[sqlite3.Row]:
-        with self.lock:
-            rows = self.database.execute(statement, parameters).fetchall()
-            if commits:
-                self.database.commit()
-            return rows
+        rows = self.database.execute(statement, parameters).fetchall()
+        if commits:
+            self.database.commit()
+        return rows
+
+    @contextlib.contextmanager
+    def release_lock(self) -> Iterator[None]:
+        self.lock.release()
+        try:
+            yield
+        finally:
+            self.lock.acquire()
 
     def report_key(self, text: str, key: str, file: Any = sys.stdout) -> None:
-        with self.lock:
-            print(f"{text}: {json.dumps(key)}", file=file, flush=True)
+        print(f"{text}: {json.dumps(key)}", file=file, flush=True)
 
-    def add_task(self, kind: str, change: Change) -> None:
-        values = (kind, change["bucket_id"], change["key"], json.dumps(change))
-        self.execute("REPLACE INTO tasks VALUES (?, ?, ?, ?, 0)", values)
+    def expedite_retries(self) -> None:
+        self.execute(f"UPDATE tasks SET due_time = {RETRY_DUE_TIME} WHERE due_time > {RETRY_DUE_TIME}")
+
+    def outdate_attempt(self, key: str) -> None:
+        if key in self.attempts:
+            self.attempts[key].has_later_line = True
+
+    def add_task(self, kind: str, change: Change, due_time: float | None = None) -> None:
+        due_time = due_time or get_first_due_time(kind, change)
+        self.execute("REPLACE INTO tasks VALUES (?, ?, ?, ?, ?)",
+                     (kind, change["bucket_id"], change["key"], json.dumps(change), due_time))
+        if kind != "verify":
+            self.outdate_attempt(change["key"])
 
     def handle_change(self, change: Change) -> None:
+        if "first_hash" in change:
+            for attempt in self.attempts.values():
+                attempt.has_later_scan |= change["first_hash"] <= attempt.change.get("hash", -1) <= change["last_hash"]
         if change["change"] in ("put", "delete"):
             self.handle_object(change)
         elif change["change"] == "cursor":
@@ -169,6 +277,8 @@ class Mirror:
             self.end_scan(change)
 
     def handle_object(self, change: Change) -> None:
+        if self.execute(f"SELECT 1 FROM objects WHERE {IS_ROW} AND state >= {POSSIBLY_LOST} AND etag IS NULL", change):
+            self.lock.wait_for(lambda: change["key"] not in self.attempts)  # It may be uploading the last copy.
         rows = self.execute(f"SELECT * FROM objects WHERE {IS_ROW}", change)
         row = rows[0] if rows else None
         if row is not None and not self.is_newer(change, row):
@@ -191,6 +301,7 @@ class Mirror:
             self.add_task("delete", change)
         else:
             self.execute(f"DELETE FROM tasks WHERE {IS_ROW}", change)
+            self.outdate_attempt(change["key"])
             self.retry_obsolete_rows("key = :key", change)
 
     def retry_obsolete_rows(self, condition: str, change: Change) -> None:
@@ -205,7 +316,7 @@ class Mirror:
             return True
         if row["state"] < POSSIBLY_LOST:
             return False
-        if row["etag"] is None and not has_object(self.target, self.target_bucket, row["key"]):
+        if row["etag"] is None and not has_object(self.retry_pool.target, self.target_bucket, row["key"]):
             return True
         # After a restore a new write may have a lower version. No earlier write of the key has a later time.
         if row["modified_unix_us"] is not None and change.get("modified_unix_us", 0) > row["modified_unix_us"]:
@@ -234,89 +345,207 @@ class Mirror:
                          f" FROM objects WHERE state = {CURRENT} AND ({IS_IN_RANGE} OR etag = '' OR etag LIKE '%-%')",
                          scan)
 
-    def run_tasks(self, max_due_time: float) -> int:
-        """Runs one batch, and returns its size."""
-        tasks = self.execute(f"SELECT * FROM tasks WHERE due_time <= ? ORDER BY due_time LIMIT {BATCH_SIZE}",
-                             (max_due_time,), commits=True)
-        tasks_by_key: dict[str, list[sqlite3.Row]] = {}  # Buckets of one name share the target's keys.
-        for task in tasks:
-            tasks_by_key.setdefault(task["key"], []).append(task)
-        with ThreadPoolExecutor(THREAD_COUNT) as executor:
-            list(executor.map(self.run_tasks_of_key, tasks_by_key.values()))
-        self.database.commit()
-        return len(tasks)
+    def start_attempts(self) -> None:
+        for pool in self.pools:
+            free_count = pool.thread_count - sum(attempt.pool is pool for attempt in self.attempts.values())
+            bounds = (pool.min_due_time, min(pool.max_due_time, self.input_end_time or time.time()))
+            tasks = self.execute("SELECT * FROM tasks WHERE due_time BETWEEN ? AND ? ORDER BY due_time LIMIT ?",
+                                 (*bounds, free_count and free_count + len(self.attempts)))
+            for task in tasks:
+                if free_count != 0 and task["key"] not in self.attempts:
+                    free_count -= 1
+                    self.attempts[task["key"]] = Attempt(pool, json.loads(task["change"]))
+                    pool.executor.submit(self.run_thread, task, self.attempts[task["key"]])
 
-    def run_tasks_of_key(self, tasks: list[sqlite3.Row]) -> None:
-        actions = {"put": self.copy_object, "delete": self.delete_object, "check": self.check_object}
-        for task in sorted(tasks, key=lambda task: task["kind"] != "delete"):
-            change = json.loads(task["change"])
+    def run_thread(self, task: sqlite3.Row, attempt: Attempt) -> None:
+        with self.lock:
             try:
-                actions[task["kind"]](change)
-                self.execute(f"DELETE FROM tasks WHERE {IS_ROW}", change)
-            except sqlite3.Error:
-                raise
-            except Exception as error:
-                # The line that explains a denial may be on its way, so only the retry reports it.
-                if self.has_input_ended or task["due_time"] > CHECK_DUE_TIME or not is_denial(error):
-                    text = f"a {task['kind']} failed and will be retried, {error!r}"
-                    self.report_key(text, change["key"], sys.stderr)
-                self.execute(f"UPDATE tasks SET due_time = {time.time() + RETRY_INTERVAL_S} WHERE {IS_ROW}", change)
+                self.run_attempt(task, attempt)
+                del self.attempts[task["key"]]
+                self.start_attempts()
+                self.lock.notify()
+            except Exception:  # The database or the output has failed.
+                try:
+                    traceback.print_exc()
+                finally:
+                    os._exit(1)
 
-    def open_object(self, change: Change, **options: Any) -> dict[str, Any]:
-        return dict(self.source.get_object(Bucket=change["bucket"], Key=change["key"],
-                                           IfMatch=change.get("etag") or "*", **options))
+    def run_attempt(self, task: sqlite3.Row, attempt: Attempt) -> None:
+        actions = {"put": self.copy_object, "delete": self.delete_object, "check": self.check_object,
+                   "verify": self.verify_write}
+        is_task = f"{IS_ROW} AND kind = '{task['kind']}'"
+        try:
+            actions[task["kind"]](attempt)
+            if not attempt.has_later_line:
+                self.execute(f"DELETE FROM tasks WHERE {is_task}", attempt.change)
+            self.schedule_verification(task["key"])
+        except ObsoleteAttempt:
+            pass
+        except sqlite3.Error:
+            raise
+        except Exception as error:
+            has_input_ended, due_time = self.input_end_time is not None, time.time() + RETRY_INTERVAL_S
+            # The line that explains a denial may be on its way, so only the retry after that interval reports it.
+            awaits_line = is_denial(error) and not has_input_ended and task["due_time"] <= RETRY_DUE_TIME
+            if is_denial(error) and attempt.has_later_line:
+                return
+            if attempt.pool is not self.retry_pool and not awaits_line:
+                due_time = min(time.time(), self.input_end_time or float("inf"))
+            elif not awaits_line:
+                self.report_key(f"a {task['kind']} failed and will be retried, {error!r}", task["key"], sys.stderr)
+                if has_input_ended:
+                    self.failed_keys.add(task["key"])
+            self.execute(f"UPDATE tasks SET due_time = {due_time} WHERE {is_task}", attempt.change)
+
+    def open_object(self, attempt: Attempt, **options: Any) -> dict[str, Any]:
+        with self.release_lock():
+            return dict(attempt.pool.source.get_object(Bucket=attempt.change["bucket"], Key=attempt.change["key"],
+                                                       **options))
+
+    def open_version(self, attempt: Attempt) -> tuple[dict[str, Any], Change]:
+        """Opens the version of `attempt`, or a later one of the same bucket_id. Returns it and its change."""
+        change = attempt.change
+        try:
+            return self.open_object(attempt, IfMatch=change.get("etag") or "*"), change
+        except ClientError as error:
+            if get_status(error) != 412:
+                raise
+            # A key that is replaced faster than its lines arrive would never be copied otherwise.
+            response = self.open_object(attempt)
+            bucket_id, version, modified_time = response["ResponseMetadata"]["HTTPHeaders"][CHANGE_HEADER_NAME].split()
+            if bucket_id != change["bucket_id"] or parse_version(version) <= parse_version(change["version"]):
+                response["Body"].close()
+                raise
+        fields = {"version": version, "modified_unix_us": int(modified_time), "etag": response["ETag"],
+                  "size": response["ContentLength"]}
+        return response, change | fields | ({"version_id": response["VersionId"]} if "VersionId" in response else {})
 
     def has_row_of_other_bucket(self, change: Change) -> bool:
         return bool(self.execute(f"SELECT 1 FROM objects WHERE {IS_OF_OTHER_BUCKET} AND state != {OBSOLETE}", change))
 
-    def copy_object(self, change: Change) -> None:
+    def copy_object(self, attempt: Attempt) -> None:
         try:
-            response = self.open_object(change)
+            response, change = self.open_version(attempt)
         except ClientError as error:
             # The source has changed again, so another line for the key will follow. After a loss none may: the bucket's
             # record is in other groups. Such a task is retried until it succeeds or a line replaces it.
-            if is_denial(error) and not change["is_survivor"]:
+            if is_denial(error) and not attempt.change["is_survivor"]:
                 return
             raise
         with contextlib.closing(response["Body"]) as body:
+            tasks = self.execute(f"SELECT change FROM tasks WHERE {IS_ROW} AND kind = 'put'", change)
+            if attempt.has_later_scan or not tasks:
+                raise ObsoleteAttempt
             # A loss may have brought back an earlier bucket of that name.
             if change["is_survivor"] and self.has_row_of_other_bucket(change):
                 raise FileExistsError("the target holds the object of another bucket_id, which may be newer")
+            # No task may copy an earlier version over this one.
+            if parse_version(json.loads(tasks[0]["change"])["version"]) <= parse_version(change["version"]):
+                self.execute(f"UPDATE tasks SET change = :text WHERE {IS_ROW}", change | {"text": json.dumps(change)})
+                attempt.has_later_line = False
             # The table never shows an older version than the target has, whenever this process ends.
             values = {"etag": "", "time": None if "version_id" in change else change["modified_unix_us"]} | change
             self.execute("REPLACE INTO objects VALUES (:bucket, :bucket_id, :key, :hash, :version,"
-                         f" {CURRENT}, NULL, :time, NULL)", values, commits=True)
-            headers = response["ResponseMetadata"]["HTTPHeaders"]
-            copied = json.dumps({name: value for name, value in headers.items() if name.startswith(COPIED_HEADERS)})
-            options = {"Metadata": {HEADERS_METADATA_NAME: copied.encode().hex()}}
-            self.target.upload_fileobj(body, self.target_bucket, change["key"], ExtraArgs=options)
+                         f" {CURRENT}, NULL, :time, NULL)", values)
+            self.begin_write(change)
+            with self.release_lock():
+                fingerprint = self.upload_object(attempt.pool.target, change["key"], response, body)
+        self.end_write(change, fingerprint)
         self.execute(f"UPDATE objects SET etag = :etag WHERE {IS_ROW}", values)
         self.execute(f"DELETE FROM objects WHERE {IS_OF_OTHER_BUCKET} AND state IN ({OBSOLETE}, {KEPT})", change)
 
-    def delete_object(self, change: Change) -> None:
+    def upload_object(self, target: Any, key: str, response: dict[str, Any], body: Any) -> str:
+        """Returns the fingerprint of the copy."""
+        headers = get_copied_headers(response)
+        options = {"Metadata": {HEADERS_METADATA_NAME: json.dumps(headers).encode().hex()}}
+        if response["ContentLength"] < MULTIPART_THRESHOLD:
+            result = target.put_object(Bucket=self.target_bucket, Key=key, Body=body.read(), **options)
+            return format_fingerprint(result["ETag"], headers)
+        has_object(target, self.target_bucket, key)  # Fails within the pool's timeout if the key is unavailable.
+        self.multipart_target.upload_fileobj(body, self.target_bucket, key, ExtraArgs=options,
+                                             Config=TransferConfig(multipart_threshold=MULTIPART_THRESHOLD))
+        return format_fingerprint(self.completed_etags.pop(key), headers)
+
+    def delete_object(self, attempt: Attempt) -> None:
+        change = attempt.change
         if not self.has_row_of_other_bucket(change):
             # It may exist in a new bucket of the same name, whose changes are in no order with this one.
-            if has_object(self.source, change["bucket"], change["key"]):
+            with self.release_lock():
+                exists = has_object(attempt.pool.source, change["bucket"], change["key"])
+            if attempt.has_later_line or attempt.has_later_scan:
+                raise ObsoleteAttempt
+            if exists:
                 self.execute(f"UPDATE objects SET state = {OBSOLETE} WHERE {IS_ROW}", change)
                 return
             # After a crash the row must not claim that the target still holds its version.
-            self.execute(f"UPDATE objects SET etag = NULL WHERE {IS_ROW}", change, commits=True)
-            self.target.delete_object(Bucket=self.target_bucket, Key=change["key"])
+            self.execute(f"UPDATE objects SET etag = NULL WHERE {IS_ROW}", change)
+            self.delete_copy(attempt.pool.target, change)
+        elif attempt.has_later_line or attempt.has_later_scan:
+            raise ObsoleteAttempt
         self.execute(f"DELETE FROM objects WHERE {IS_ROW}", change)
 
-    def check_object(self, change: Change) -> None:
+    def delete_copy(self, target: Any, change: Change) -> None:
+        self.begin_write(change)
+        with self.release_lock():
+            target.delete_object(Bucket=self.target_bucket, Key=change["key"])
+        self.end_write(change, ABSENT_FINGERPRINT)
+
+    def begin_write(self, change: Change) -> None:
+        self.execute("INSERT INTO writes VALUES (:key, NULL, :text, NULL) ON CONFLICT (key) DO UPDATE SET"
+                     " abandon_time = CASE WHEN result IS NULL THEN :now ELSE abandon_time END,"
+                     " change = :text, result = NULL",
+                     {"key": change["key"], "text": json.dumps(change), "now": time.time()}, commits=True)
+
+    def end_write(self, change: Change, fingerprint: str) -> None:
+        self.execute("DELETE FROM writes WHERE key = :key AND abandon_time IS NULL", change)
+        self.execute("UPDATE writes SET result = ? WHERE key = ?", (fingerprint, change["key"]))
+
+    def schedule_verification(self, key: str) -> None:
+        for row in self.execute("SELECT abandon_time FROM writes WHERE key = ? AND result IS NOT NULL", (key,)):
+            interval_s = min(max((time.time() - row["abandon_time"]) / 4, 2), 60)
+            self.add_task("verify", {"bucket_id": "", "key": key}, time.time() + interval_s)
+
+    def verify_write(self, attempt: Attempt) -> None:
+        """Repeats the key's last write if an abandoned one has taken effect after it."""
+        key, start_time = attempt.change["key"], time.time()
+        for write in self.execute("SELECT * FROM writes WHERE key = ?", (key,)):
+            if write["result"] is None and self.execute("SELECT 1 FROM objects WHERE key = ?", (key,)):
+                break  # Another task or a line will write the key. Without a row, the delete below has failed.
+            change = json.loads(write["change"]) | {"is_unconfirmed": False}
+            with self.release_lock():
+                fingerprint = read_fingerprint(attempt.pool.target, self.target_bucket, key)
+            if fingerprint == write["result"]:
+                self.execute("DELETE FROM writes WHERE key = ? AND abandon_time < ?",
+                             (key, start_time - ABANDONED_WRITE_LIFETIME_S))
+            elif write["result"] in (None, ABSENT_FINGERPRINT):
+                self.delete_copy(attempt.pool.target, change)
+            else:
+                for row in self.execute(f"UPDATE objects SET etag = NULL WHERE {IS_ROW} RETURNING state", change):
+                    if not self.execute(f"SELECT 1 FROM tasks WHERE {IS_ROW} AND kind != 'check'", change):
+                        self.add_task("put", change | {"is_survivor": row["state"] >= POSSIBLY_LOST})
+        attempt.has_later_line = False  # No line replaces this kind of task.
+
+    def check_object(self, attempt: Attempt) -> None:
         """Reads the first byte of each part."""
         part_number, part_count = 1, 1
         try:
             while part_number <= part_count:
-                response = self.open_object(change, PartNumber=part_number)
-                with contextlib.closing(response["Body"]) as body:
+                response = self.open_object(attempt, IfMatch=attempt.change["etag"] or "*", PartNumber=part_number)
+                with contextlib.closing(response["Body"]) as body, self.release_lock():
                     body.read(1)
                 part_number, part_count = part_number + 1, response.get("PartsCount", 1)
         except ClientError as error:
             if get_status(error) != 500:
                 raise
-            self.report_key("kept, since the source cannot serve it", change["key"])
+            self.report_key("kept, since the source cannot serve it", attempt.change["key"])
+
+    def finish_tasks(self) -> None:
+        """Runs each task until it has succeeded, or has failed in `retry_pool`."""
+        self.input_end_time = time.time()
+        self.expedite_retries()
+        self.start_attempts()
+        self.lock.wait_for(lambda: not self.attempts)
+        self.database.commit()
 
     def save_cursor(self, cursor: str) -> None:
         """After a crash the changes since the stored cursor are repeated, which is harmless."""
@@ -339,13 +568,19 @@ def follow_input(mirror: Mirror) -> None:
 
     threading.Thread(target=read_lines, daemon=True).start()
     while True:
-        is_idle = mirror.run_tasks(time.time()) == 0
+        batch: list[str] = []
         with contextlib.suppress(queue.Empty):
-            for count in range(BATCH_SIZE):
-                line = lines.get(timeout=1 if is_idle and count == 0 else 0.01)
+            batch.append(lines.get(timeout=1))
+            deadline = time.monotonic() + 0.05
+            while len(batch) < BATCH_SIZE and time.monotonic() < deadline:
+                batch.append(lines.get(timeout=0.01))
+        with mirror.lock:
+            for line in batch:
                 if not line.endswith("\n"):  # Also the last line of a producer that was killed.
                     return
                 mirror.handle_change(json.loads(line))
+            mirror.database.commit()
+            mirror.start_attempts()
 
 
 def main() -> None:
@@ -354,14 +589,15 @@ def main() -> None:
         parser.add_argument(f"--{name}", required=True)
     parser.add_argument("--state-directory", type=Path, required=True, help="receives the file `cursor`")
     mirror = Mirror(parser.parse_args())
-    follow_input(mirror)
-    mirror.has_input_ended = True
-    mirror.execute("UPDATE tasks SET due_time = 0")
-    end_time = time.time()
-    while mirror.run_tasks(end_time) != 0:
-        pass
-    if count := mirror.execute("SELECT count(*) FROM tasks")[0][0]:
-        sys.exit(f"{count} objects have failed; the next run retries them")
+    try:
+        follow_input(mirror)
+        with mirror.lock:
+            mirror.finish_tasks()
+    except BaseException:  # A normal exit would wait for the threads, which keep starting attempts.
+        traceback.print_exc()
+        os._exit(1)
+    if mirror.failed_keys:
+        sys.exit(f"{len(mirror.failed_keys)} objects have failed; the next run retries them")
 
 
 if __name__ == "__main__":
