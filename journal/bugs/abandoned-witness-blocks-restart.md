@@ -12,10 +12,11 @@ the file, and a restart quorum of three witnesses needs that file. Two things de
 | The leader ignored a reply that arrived after the other witnesses had certified the epoch, and each epoch postponed the idle update by 200 ms | Any reply with an abandoned epoch starts the transfer |
 | A transfer that was lost in a crash of the node was repeated only after 1 s | A new process or connection resets that timeout |
 
-**Still open** ([known issues](../../README.md#known-issues)). A restart of the site before the overwrite needs another override. Overwriting every epoch that the state has skipped was rejected:
-a monitor that has loaded the abandoned history could then overwrite the continued one. Recording abandoned epochs in the state changes the format and rule E6.
+**A later fix.** A restart of the site before the overwrite needed another override. Overwriting every epoch that the state has skipped was rejected:
+a monitor that has loaded the abandoned history could then overwrite the continued one. Recording abandoned epochs in the state misses a node that has never reported.
+The leader now overwrites a file of another history without a quorum if etcd and most of its own witnesses hold its history, and it sees no such majority for the other. That needs two certified histories, so it never happens within the fault model.
 
-**Tests.** Two cases of `ForkTest`, which fail without the fixes, and `test_restart_beside_abandoned_witness.py` for the open case.
+**Tests.** Three cases of `ForkTest`, and `test_restart_beside_abandoned_witness.py`.
 
 ## A failure of the same run that was no bug of Kaskade
 

@@ -1,4 +1,4 @@
-# An etcd snapshot from before the upgrade locks out intact nodes (open)
+# An etcd snapshot from before the upgrade locked out intact nodes
 
 **Found by** an independent model tester that checked recorded histories.
 
@@ -8,6 +8,8 @@
 
 **Failed attempt.** In `EpochLog::HandleNodeClaim`, a node counted only if it stated an epoch, or booted with the store that the state knows. The test then passed.
 But 2 of 4,000 simulator seeds hung: half or more of the nodes had really lost their disks before the first witnesses, and the restarted monitor waited for an operator. That was undone.
-The monitors cannot tell the two cases apart when they confirm. What is left to try: `AdoptRecords` could prefer the witnesses' state once those return.
 
-**Test.** `tests/cluster/test_etcd_snapshot_from_before_upgrade.py`, which is expected to fail.
+**Fix.** The same rule, and a second way to confirm: every node has started, and at least one has a store with history. An unmounted disk then matters only if all nodes that ran after the upgrade start without theirs, beside one that did not.
+If half of the disks are lost and a further node stays down, the monitors wait for it or for `rebuild-map`.
+
+**Tests.** `tests/cluster/test_etcd_snapshot_from_before_upgrade.py`; `UpgradeTest.NewStoresConfirmTheStateOnlyOnceAllNodesHaveStarted`.

@@ -51,6 +51,19 @@ SEARCHES = [
     *define_searches(f"{THREE_WITH_ROLLBACK} monitors=2 named_monitors=1", unnamed_monitor_uses_majority=FORK),
     *define_searches(f"{THREE_WITH_ROLLBACK} monitors=2 depth=2", is_long=True),
     *define_searches("witness nodes=3 monitors=2 wiped_nodes=3", is_long=True),
+    # The blocking and return quorums, beside a witness that the base names as absent.
+    *define_searches(
+        f"{THREE_WITH_ROLLBACK} monitors=3 absent_nodes=4",
+        is_long=True,
+        absent_witness_needs_no_monitors=FORK,
+        count_monitor_that_ended_later=FORK,
+        skip_blocking_set=FORK,
+    ),
+    *define_searches(f"{THREE_WITH_ROLLBACK} monitors=2 absent_nodes=4", is_long=True, half_of_monitors_blocks=FORK),
+    *define_searches(
+        f"{PROGRESS} nodes=3 monitors=3 absent_nodes=4 restarted_nodes=1 records=1 rounds=1",
+        no_blocking_quorum=NO_PROGRESS,
+    ),
     # One witness is replaced, all are replaced, or all are wiped.
     *define_searches(
         f"witness {ONE_REPLACED} records=3 rounds=3", is_long=True, extend_uncertified_base=FORK, accept_older_base=FORK

@@ -33,6 +33,7 @@ struct Acceptor {
 
 struct Replies {
   uint8_t nodes, certain_nodes, empty_nodes, monitors;
+  uint8_t ended_monitors;  // The named processes that had ended when the phase began.
 };
 
 enum Phase : uint8_t { kPrepare, kAccept, kFinished };
@@ -60,6 +61,7 @@ class WitnessModel {
       : node_count_(arguments.TakeInteger("nodes", 3)),
         monitor_count_(arguments.TakeInteger("monitors", 0)),
         named_monitors_(arguments.TakeInteger("named_monitors", (1 << monitor_count_) - 1)),
+        absent_nodes_(arguments.TakeInteger("absent_nodes", 0)),
         initial_witnesses_(arguments.TakeInteger("witnesses", (1 << node_count_) - 1)),
         next_witnesses_(arguments.TakeInteger("next_witnesses", initial_witnesses_)),
         max_record_count_(1 + arguments.TakeInteger("records", 2)),
@@ -93,6 +95,11 @@ class WitnessModel {
         skips_own_acceptor_(arguments.TakeMutant("skip_own_acceptor")),
         monitors_certify_alone_(arguments.TakeMutant("monitors_certify_alone")),
         unnamed_monitor_uses_majority_(arguments.TakeMutant("unnamed_monitor_uses_majority")),
+        absent_witness_needs_no_monitors_(arguments.TakeMutant("absent_witness_needs_no_monitors")),
+        counts_monitor_that_ended_later_(arguments.TakeMutant("count_monitor_that_ended_later")),
+        skips_blocking_set_(arguments.TakeMutant("skip_blocking_set")),
+        half_of_monitors_blocks_(arguments.TakeMutant("half_of_monitors_blocks")),
+        lacks_blocking_quorum_(arguments.TakeMutant("no_blocking_quorum")),
         skips_etcd_(arguments.TakeMutant("skip_etcd")),
         accepts_only_once_(arguments.TakeMutant("accept_only_once")),
         stores_only_epoch_(arguments.TakeMutant("store_only_epoch")),
@@ -194,7 +201,14 @@ class WitnessModel {
       const bool is_confirmation_true = state.restore_count == 0 && !state.has_lost_disk_state;
       return CountBits(replies.nodes) >= min_forced_count_ && (is_confirmation_true || forces_falsely_);
     }
-    if (IsMajority(replies.certain_nodes, witnesses) && !round.is_monitor_unnamed) return true;
+    const int named_count = CountBits(named_monitors_);
+    if (IsMajority(replies.certain_nodes, witnesses) && !round.is_monitor_unnamed) {
+      if (IsMajority(replies.certain_nodes & ~absent_nodes_, witnesses) || absent_witness_needs_no_monitors_)
+        return true;
+      const unsigned ended_monitors =
+          counts_monitor_that_ended_later_ ? GetEndedMonitors(state, round.base) : replies.ended_monitors;
+      if (2 * CountBits(replies.monitors | ended_monitors) >= named_count) return true;
+    }
     const int empty_count = CountBits(replies.empty_nodes);
     const int excess_empty_count = counts_all_empty_stores_ ? 0 : std::max(0, empty_count - tolerated_loss_count_);
     const int restart_quorum = restart_needs_all_
@@ -202,8 +216,19 @@ class WitnessModel {
                                    : (CountBits(witnesses) + 1) / 2 + tolerated_loss_count_ - shrinks_restart_quorum_;
     if (CountBits(replies.nodes) - excess_empty_count >= restart_quorum) return true;
     if (monitor_count_ == 0 || lacks_monitor_quorum_) return false;
-    return CountBits(replies.monitors) >= CountBits(named_monitors_) - omits_one_monitor_ &&
-           (IsMajority(replies.nodes, witnesses) || monitors_certify_alone_);
+    if (!IsMajority(replies.nodes, witnesses) && !monitors_certify_alone_) return false;
+    if (CountBits(replies.monitors) >= named_count - omits_one_monitor_) return true;
+    return !lacks_blocking_quorum_ && 2 * CountBits(replies.monitors) + half_of_monitors_blocks_ > named_count &&
+           (BlocksCertainQuorums(replies.certain_nodes, witnesses) || skips_blocking_set_);
+  }
+
+  bool BlocksCertainQuorums(unsigned certain_nodes, unsigned witnesses) const {
+    return !IsMajority(witnesses & ~absent_nodes_ & ~certain_nodes, witnesses);
+  }
+
+  // Only a quorum with an absent witness needs them.
+  uint8_t GetEndedMonitors(const State& state, uint8_t base) const {
+    return absent_nodes_ == 0 ? 0 : named_monitors_ & ~state.records[base].certain_monitors;
   }
 
   // Returns false if `acceptor` has a newer state than `base`, or one of another history.
@@ -241,7 +266,6 @@ class WitnessModel {
     round.replies.nodes |= 1 << node;
     round.replies.certain_nodes |= (is_certain || (restarted_node_is_certain_ && !is_empty)) << node;
     round.replies.empty_nodes |= is_empty << node;
-    if (!asks_monitors_first_) round.replies.monitors = 0;  // Only monitors that answer after the nodes count.
     return true;
   }
 
@@ -259,6 +283,7 @@ class WitnessModel {
   // memory.
   bool AskOwnAcceptor(State& state, Round& round) const {
     if (monitor_count_ == 0) return true;
+    round.replies.ended_monitors = GetEndedMonitors(state, round.base);
     round.is_monitor_unnamed = !HasBit(named_monitors_, round.monitor) && !unnamed_monitor_uses_majority_;
     return skips_own_acceptor_ || HandleRequest(state, state.monitors[round.monitor], round);
   }
@@ -416,9 +441,11 @@ class WitnessModel {
     const unsigned running = running_nodes & record.witnesses;
     const int empty_count = CountBits(running & ~record.known_stores);
     const bool have_monitors_run = monitor_count_ != 0 && record.certain_monitors == named_monitors_;
+    const bool have_most_monitors_run = 2 * CountBits(record.certain_monitors) > CountBits(named_monitors_);
+    const bool is_blocking = BlocksCertainQuorums(running & record.certain_nodes, record.witnesses);
     return 2 * CountBits(running & record.certain_nodes) > count ||
            (CountBits(running) >= (count + 1) / 2 + tolerated_loss_count_ && empty_count <= tolerated_loss_count_) ||
-           (have_monitors_run && 2 * CountBits(running) > count);
+           ((have_monitors_run || (have_most_monitors_run && is_blocking)) && 2 * CountBits(running) > count);
   }
 
   // Faults end in `state`, and all requests in flight are lost. For each promised set of running nodes and each content
@@ -473,7 +500,7 @@ class WitnessModel {
   }
 
   const int node_count_, monitor_count_;
-  const uint8_t named_monitors_, initial_witnesses_, next_witnesses_;
+  const uint8_t named_monitors_, absent_nodes_, initial_witnesses_, next_witnesses_;
   const int max_record_count_, max_depth_, max_round_count_, max_restore_count_, rollback_node_count_;
   const unsigned wiped_nodes_, restarted_nodes_;
   const int tolerated_loss_count_, min_forced_count_;
@@ -482,7 +509,9 @@ class WitnessModel {
   const bool skips_acceptance_sync_, skips_promise_sync_, new_witnesses_certify_, extends_uncertified_base_;
   const bool accepts_older_base_, deletes_retired_state_, ignores_accepted_record_, ignores_promise_;
   const bool shares_ballot_zero_, asks_monitors_first_, omits_one_monitor_, restarted_monitor_answers_;
-  const bool skips_own_acceptor_, monitors_certify_alone_, unnamed_monitor_uses_majority_, skips_etcd_;
+  const bool skips_own_acceptor_, monitors_certify_alone_, unnamed_monitor_uses_majority_;
+  const bool absent_witness_needs_no_monitors_, counts_monitor_that_ended_later_, skips_blocking_set_;
+  const bool half_of_monitors_blocks_, lacks_blocking_quorum_, skips_etcd_;
   const bool accepts_only_once_, stores_only_epoch_, booting_node_is_silent_, empty_store_is_silent_;
   const bool lacks_monitor_quorum_, restart_needs_all_;
 };

@@ -252,7 +252,7 @@ TEST_F(BootTest, RestartsAColdClusterInOneEpochWithTheSamePrimaries) {
     cluster_.RunFor(120ms);
   }
   cluster_.RunFor(60s);
-  EXPECT_EQ(cluster_.store.records.size(), 2);
+  EXPECT_EQ(cluster_.store.records.size(), 3) << "the first epoch, the naming epoch, and one with all boots";
   for (const GroupId group : map_.groups.GetIds()) {
     EXPECT_EQ(map_.groups[group].primary, before.groups[group].primary);
     EXPECT_EQ(map_.groups[group].term.value(), cluster_.store.head);

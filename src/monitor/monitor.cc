@@ -66,7 +66,9 @@ class MonitorImpl final : public Monitor {
     } else if (const auto* subscription = std::get_if<MapSubscription>(&message)) {
       if (sender.role == Role::kNode) log_.HandleNodeClaim(static_cast<NodeId>(sender.id), subscription->known_epoch);
       AnnounceOverride(sender);
-      if (!log_.GetAcceptors().HasOtherHistoryId(sender))
+      // Rule E4: the store may yet replace the state, and a node without a map names no epoch that would contradict it.
+      const bool is_premature = sender.role == Role::kNode && subscription->known_epoch == 0 && !log_.IsLoaded();
+      if (!is_premature && !log_.GetAcceptors().HasOtherHistoryId(sender))
         publisher_.HandleSubscription(sender, subscription->known_epoch);
     } else if (sender.role == Role::kNode) {
       status_relay_.HandleNodeMessage(static_cast<NodeId>(sender.id), message);
@@ -164,7 +166,8 @@ class MonitorImpl final : public Monitor {
       reports_.HandleStatus(node, std::move(*status));
       planner_.HandleStatus(node);
     } else if (auto* boot = std::get_if<BootRequest>(&message); boot != nullptr && boot->node == node) {
-      log_.HandleNodeClaim(node, FindNewestEpoch(*boot));
+      const Epoch epoch = FindNewestEpoch(*boot);
+      log_.HandleNodeClaim(node, epoch, epoch == 0 && boot->store_id != GetState().GetLedger(node).store_id);
       boots_.HandleRequest(std::move(*boot));
     } else if (const auto* waits = std::get_if<WaitReport>(&message)) {
       waiting_groups_.HandleReport(node, *waits);
@@ -265,7 +268,9 @@ class MonitorImpl final : public Monitor {
   }
 
   void CommitNextEpoch() {
-    if (const std::optional<EpochBuilder> planned = planner_.PlanEpoch()) {
+    if (log_.NeedsNamingEpoch()) {
+      log_.Commit(planner_.PlanNamingEpoch().MakeRecord(), [](const Status& /*status*/) {});
+    } else if (const std::optional<EpochBuilder> planned = planner_.PlanEpoch()) {
       log_.Commit(planned->MakeRecord(), [](const Status& /*status*/) {});
     } else if (admin_.HasChange()) {
       EpochBuilder builder = planner_.StartEpoch();

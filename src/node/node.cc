@@ -244,7 +244,8 @@ class NodeImpl final : public Node, private ControlPlane {
   void HandleBootReply(PeerId monitor, const BootReply& reply) {
     switch (reply.outcome) {
       case BootReply::Outcome::kRegistered:
-        incarnation_ = reply.incarnation;
+        // If the boot still holds, the map that has not reached it may be of an abandoned history.
+        if (std::exchange(incarnation_, reply.incarnation) == reply.incarnation) map_follower_.Reset();
         if (reply.return_epoch) override_epoch_ = std::max(override_epoch_, *reply.return_epoch);
         boot_map_deadline_ = clock_.now + options_.boot_map_timeout;
         detector_.emplace(options_.liveness, FailureDetector::Identity{options_.id, incarnation_, monitors_}, clock_,

@@ -8,6 +8,7 @@
 #include "memory_store/memory_store.h"
 #include "support/replication/volatile_proof_memory.h"
 #include "support/store/memory_witness_storage.h"
+#include "support/witness/volatile_witness_proof.h"
 
 namespace kaskade {
 namespace {
@@ -91,7 +92,8 @@ class NodeTest : public testing::Test, public Network {
   std::map<PeerId, std::vector<Message>> sent_;
   std::map<PeerId, std::string> addresses_;
   MemoryWitnessStorage witness_storage_;
-  WitnessService witness_{/*process_nonce=*/1, witness_storage_, *this};
+  VolatileWitnessProof witness_proof_;
+  WitnessService witness_{/*process_nonce=*/1, witness_storage_, witness_proof_, *this};
   std::unique_ptr<Node> node_ = Node::Create(options_, clock_, store_, proof_memory_, witness_, *this);
 
  private:
@@ -226,6 +228,11 @@ TEST_F(RepeatedRegistrationTest, WaitsIfAMapFromALostEpochLacksTheIncarnation) {
   RegisterTwice(kBootEpoch + 999, Incarnation(kBootEpoch + 1));
   EXPECT_EQ(node_->GetDataService(), nullptr);
   EXPECT_FALSE(node_->GetExitStatus());
+}
+
+TEST_F(RepeatedRegistrationTest, ForgetsAMapThatHasNotReachedAConfirmedBoot) {
+  RegisterTwice(kBootEpoch, Incarnation(kBootEpoch + 1000));
+  EXPECT_EQ(TakeSent<MapSubscription>().back().known_epoch, 0);
 }
 
 TEST_F(NodeTest, RolledBackStoreIsRenewedOnce) {

@@ -67,6 +67,23 @@ WitnessStatus Acceptor::GetStatus() const {
           .needs_snapshot = !records_.empty() && state_size_ > 2 * records_.front().value.size() + kMinCompactedSize};
 }
 
+WitnessProof Acceptor::MakeProof() const {
+  return {.file_id = GetStatus().file_id,
+          .process_nonce = process_nonce_,
+          .epoch = GetEpoch(),
+          .promised_ballot = promised_ballot_,
+          .accepted_ballot = accepted_ballot_,
+          .accepted_epoch = accepted_record_ ? accepted_record_->epoch : 0};
+}
+
+void Acceptor::ResumeProcess(const WitnessProof& proof) {
+  if (KASKADE_PLANTED_BUG("resume_rolled_back_witness")) process_nonce_ = proof.process_nonce;
+  const WitnessProof recovered = MakeProof();
+  if (recovered.file_id != proof.file_id || recovered.GetProgress() < proof.GetProgress()) return;
+  KASKADE_COVER("witness: process resumed");
+  process_nonce_ = proof.process_nonce;
+}
+
 std::vector<StateRecord> Acceptor::ListRecordsAfter(Epoch epoch) const {
   const auto known = std::ranges::find(records_, epoch, &StateRecord::epoch);
   return {known == records_.end() ? records_.begin() : std::next(known), records_.end()};

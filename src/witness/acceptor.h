@@ -5,6 +5,7 @@
 
 #include "store/witness_storage.h"
 #include "wire/witness_messages.h"
+#include "witness/witness_proof.h"
 
 namespace kaskade {
 
@@ -21,6 +22,9 @@ class Acceptor {
   Sequence GetWrittenSequence() const { return written_sequence_; }
 
   WitnessStatus GetStatus() const;
+  WitnessProof MakeProof() const;
+  // Takes the process nonce of `proof` if the recovered state has reached that of `proof`. Call it before any request.
+  void ResumeProcess(const WitnessProof& proof);
   // Returns the records after `epoch`, or all of them, starting with the snapshot, unless one follows `epoch`.
   std::vector<StateRecord> ListRecordsAfter(Epoch epoch) const;
 
@@ -34,7 +38,7 @@ class Acceptor {
   void AppendRecord(StateRecord record);
   void RewriteStorage();
 
-  const uint64_t process_nonce_;
+  uint64_t process_nonce_;
   WitnessStorage* const storage_;
   uint64_t history_id_ = 0;
   std::vector<StateRecord> records_;  // A snapshot, and its certified successors.

@@ -95,5 +95,31 @@ TEST(EmptyAcceptorTest, QueryAssignsTheHistoryOnce) {
   EXPECT_EQ(Acceptor(2, &storage).HandleRequest({.kind = kQuery, .history_id = 6}).status.history_id, 5U);
 }
 
+TEST_F(AcceptorTest, ProcessResumesOnlyOnAFileThatHasReachedItsProof) {
+  const auto resumes = [](WitnessImage image, const WitnessProof& proof) {
+    MemoryWitnessStorage storage(std::move(image));
+    Acceptor acceptor(2, &storage);
+    acceptor.ResumeProcess(proof);
+    return acceptor.GetStatus().process_nonce == proof.process_nonce;
+  };
+  std::vector<std::pair<WitnessImage, WitnessProof>> steps;
+  const auto record_step = [&] { steps.emplace_back(storage_.GetDurableImage(), Acceptor(1, &storage_).MakeProof()); };
+  record_step();
+  Accept(0, rival_);
+  record_step();
+  Prepare(1);
+  record_step();
+  Accept(1, first_);
+  record_step();
+  Send({.kind = kStore, .base_epoch = 11});
+  record_step();
+  for (size_t file_step = 0; file_step < steps.size(); ++file_step) {
+    for (size_t proof_step = 0; proof_step < steps.size(); ++proof_step)
+      EXPECT_EQ(resumes(steps[file_step].first, steps[proof_step].second), file_step >= proof_step);
+  }
+  ++steps.back().first.file_id;
+  EXPECT_FALSE(resumes(steps.back().first, steps.front().second));
+}
+
 }  // namespace
 }  // namespace kaskade

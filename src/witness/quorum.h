@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <vector>
 
+#include "base/heap_optional.h"
 #include "base/types.h"
 
 namespace kaskade {
@@ -33,7 +34,10 @@ struct WitnessSet {
   uint64_t history_id = 0;             // Drawn at random by the first epoch with witnesses.
   std::vector<Witness> nodes;          // In node order.
   std::vector<NamedMonitor> monitors;  // In index order.
+  // From cluster version 4: those of `nodes` that were down and did not answer, in node order. Unset if there are none.
+  Extension<std::vector<NodeId>> absent_nodes;
 
+  bool IsAbsent(NodeId node) const { return absent_nodes && std::ranges::binary_search(*absent_nodes, node); }
   bool operator==(const WitnessSet&) const = default;
 };
 
@@ -50,13 +54,20 @@ constexpr size_t GetToleratedLossCount(size_t witness_count) {
 // The witnesses that have granted one phase of one ballot.
 struct WitnessTally {
   size_t witness_count = 0;  // That the base names.
+  size_t absent_count = 0;   // That the base names as absent.
   size_t reply_count = 0;
-  size_t certain_count = 0;  // Replies of the processes that the base names.
-  size_t empty_count = 0;    // Replies from other files than the base names.
+  size_t certain_count = 0;          // Replies of the processes that the base names.
+  size_t present_certain_count = 0;  // Those of them that the base does not name as absent.
+  size_t empty_count = 0;            // Replies from other files than the base names.
 
   constexpr bool HasMajority() const { return reply_count >= GetWitnessMajority(witness_count); }
+  constexpr bool HasCertainMajority() const { return certain_count >= GetWitnessMajority(witness_count); }
   // It counts only if the base names the proposer's monitor index.
-  constexpr bool HasCertainQuorum() const { return certain_count >= GetWitnessMajority(witness_count); }
+  constexpr bool HasCertainQuorum() const { return present_certain_count >= GetWitnessMajority(witness_count); }
+  // Whether every certain quorum includes one of the certain replies.
+  constexpr bool BlocksCertainQuorums() const {
+    return witness_count - absent_count - present_certain_count < GetWitnessMajority(witness_count);
+  }
   constexpr bool HasRestartQuorum() const {
     const size_t counted_empty_count = std::min(empty_count, GetToleratedLossCount(witness_count));
     return reply_count - empty_count + counted_empty_count >= GetRestartQuorum(witness_count);

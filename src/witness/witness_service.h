@@ -11,9 +11,8 @@ namespace kaskade {
 // its store. No I/O or clock; not thread-safe.
 class WitnessService {
  public:
-  // `storage` and `network` must outlive it.
-  WitnessService(uint64_t process_nonce, WitnessStorage& storage, Network& network)
-      : storage_(storage), network_(network), acceptor_(process_nonce, &storage) {}
+  // The references must outlive it. It uses `process_nonce` unless `proof_memory` lets it keep that of its predecessor.
+  WitnessService(uint64_t process_nonce, WitnessStorage& storage, WitnessProofMemory& proof_memory, Network& network);
 
   // Returns false unless `message` is a WitnessRequest. Requires: AdmitMessage has accepted it.
   bool HandleMessage(PeerId sender, const Message& message);
@@ -28,9 +27,11 @@ class WitnessService {
     Sequence sequence = 0;
     PeerId monitor;
     WitnessReply reply;
+    WitnessProof proof;  // Of the state that `reply` shows.
   };
 
   WitnessStorage& storage_;
+  WitnessProofMemory& proof_memory_;
   Network& network_;
   Acceptor acceptor_;
   std::deque<PendingReply> pending_replies_;

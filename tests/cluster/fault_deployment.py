@@ -78,7 +78,8 @@ class FaultDeployment(Deployment):
             self.stop_processes(*running_names, signal_number=signal.SIGTERM if fault == "stop" else signal.SIGKILL)
         for name in names:
             if fault == "power-loss":
-                (self.directory / f"{name}.proof").unlink(missing_ok=True)
+                for suffix in ("proof", "proof.witness"):
+                    (self.directory / f"{name}.{suffix}").unlink(missing_ok=True)
             elif fault == "pause" and name in running_names:
                 pause_process(self.processes[name].pid)
             elif fault in FAULT_SWITCHES:

@@ -90,7 +90,7 @@ def test_repair_waits_for_witnesses_that_only_the_nodes_know(deployment, source)
     start_nodes(deployment)
     restores.wait_for_missing_witnesses(deployment, 6, 8)
     assert_no_stale_read(deployment, key=MANY_KEYS[0], timeout_s=3)
-    deployment.start_node(6)
+    restores.start_on_another_machine(deployment, 6)  # With its proof, nodes 1 and 6 would be a certain majority.
     restores.wait_for_missing_witnesses(deployment, 8)
     deployment.start_node(8)
     deployment.wait_until_clean()
@@ -280,5 +280,4 @@ def test_a_lost_backup_voids_no_proof_of_a_planned_stop(misses_boot):
         stop_nodes(deployment, 0, 1, 2)
         deployment.start_monitors()
         start_nodes(deployment, (0, 2))
-        restores.override_quorum(deployment, 1)  # Unlike trust-disks, this releases no group.
         assert_value_is_served(deployment, b"value")

@@ -7,7 +7,7 @@ import pytest
 
 from cluster.deployment import Deployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 from cluster.restores import EPOCH_MARK_DELAY_S, start_three_nodes
 from cluster.status_codes import OK
@@ -31,7 +31,7 @@ def restore_backup(deployment, map_backups):
 
 @requires_release
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("nodes with empty stores confirm a state that has no witnesses"))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_intact_nodes_boot_after_the_restore(select_release, has_trigger):
     """The control takes the backup after the upgrade."""
     with Deployment() as deployment:

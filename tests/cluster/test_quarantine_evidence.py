@@ -132,6 +132,8 @@ def test_entry_from_before_an_override_is_reported(start_cluster, overrides):
         apply_faults(cluster, "kill", 0, 1)
         assert client.put_object(b"key", b"new") != OK
     apply_faults(cluster, "kill", HOLDER)
+    for node in (0, 1) if overrides else ():  # With these proofs, the witnesses would need no override.
+        (cluster.directory / f"node-{node}/proof.witness").unlink()
     apply_monitor_faults(cluster, "restart" if overrides else "resume")
     apply_faults(cluster, "restart", 0, 1)
     if overrides:

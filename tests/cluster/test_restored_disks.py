@@ -234,8 +234,6 @@ def test_repair_keeps_a_write_beside_a_restored_disk(changes_leader, has_uncommi
         if changes_leader:
             restores.restart_monitors(deployment)
         start_nodes(deployment, (intact_node, restored_node))
-        if changes_leader:
-            restores.override_quorum(deployment, primary)
         deployment.put_object("key", b"new")
         lose_etcd(deployment, backups={})
         restore_store(deployment, restored_node)
@@ -252,8 +250,6 @@ def test_repair_keeps_a_write_beside_a_replaced_disk(changes_leader):
         if changes_leader:
             restores.restart_monitors(deployment)
         deployment.start_node(0)
-        if changes_leader:
-            restores.override_quorum(deployment, 2)
         deployment.put_object("key", b"new")
         stop_nodes(deployment, 0, 4)
         restores.wipe_store(deployment, 4)
@@ -262,7 +258,6 @@ def test_repair_keeps_a_write_beside_a_replaced_disk(changes_leader):
         deployment.wait_for_node(4, generation=2)
         lose_etcd(deployment, backups={})
         start_nodes(deployment, (0, 1, 2, 4))
-        restores.override_quorum(deployment)  # The restarted node 4 is the only witness.
         assert_value_is_served(deployment)
 
 

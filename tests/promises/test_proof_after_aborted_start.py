@@ -54,7 +54,6 @@ def test_two_voters_serve_after_an_aborted_start(start_cluster, abort_start):
     for monitor in range(3):
         cluster.apply_fault("restart", f"monitor:{monitor}")
     apply_faults(cluster, "restart", 0, 1)
-    override_witness_quorum(cluster)
     for node, is_up in enumerate((True, True, False)):
         cluster.wait_for_node(node, up=is_up)
     result = cluster.run("get", "key", "-", "--timeout-s", 10, check=False)
@@ -71,7 +70,6 @@ def test_copy_from_an_aborted_start_has_no_proof_once_its_boot_has_registered(st
     apply_faults(cluster, "snapshot", 0)
     apply_monitor_faults(cluster, "restart")
     apply_faults(cluster, "restart", 0, 1)
-    override_witness_quorum(cluster)
     cluster.put_object("key", b"new")
     apply_monitor_faults(cluster, "kill")
     apply_faults(cluster, "power-loss", 0, 1)

@@ -2,7 +2,7 @@
 
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from promises.faults import apply_faults, override_witness_quorum
+from promises.faults import apply_faults
 
 RACK_COUNT = 3
 
@@ -36,7 +36,6 @@ def test_a_stand_in_never_votes_beside_a_voter_of_its_rack(start_cluster):
     stand_in = wait_until(get_stand_in, "the group has 2 voters and a stand-in")["stand_in"]
     (failed_voter,) = [node for node in other_voters if node % RACK_COUNT != stand_in % RACK_COUNT]
     apply_faults(cluster, "kill", failed_voter)
-    override_witness_quorum(cluster)
     wait_until(lambda: failed_voter not in get_voters(cluster, 0), "another node votes")
     cluster.put_object("new", b"new value")
     assert cluster.get_object("key") == b"value"

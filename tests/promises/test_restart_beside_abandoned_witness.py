@@ -7,14 +7,13 @@ import pytest
 
 from cluster.deployment import MONITORS
 from cluster.fault_deployment import FaultDeployment
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.fork_scenario import ForkScenario
 
 pytestmark = pytest.mark.long
 
 
-@mark_known_issue("a witness with an abandoned epoch is overwritten only after a quorum that needs its reply")
 def test_site_restarts_before_the_late_node_has_returned():
     with FaultDeployment() as deployment:
         deployment.start_cluster(3, group_count=2)

@@ -79,7 +79,6 @@ def test_voters_with_a_proof_serve_without_the_third(record_load, generator, act
             assert not [node for node in returning_nodes if (cluster.directory / f"node-{node}/proof").exists()]
         apply_monitor_faults(cluster, "restart")
         apply_faults(cluster, "restart", *returning_nodes)
-        override_witness_quorum(cluster)
         recorder.wait_for_writes()
         recorder.read_all_keys()
         apply_faults(cluster, "restart", absent_node)

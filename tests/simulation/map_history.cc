@@ -13,6 +13,11 @@ std::optional<GroupRow> MapHistory::FindRow(GroupId group, RowVersion version) c
   return row;
 }
 
+void MapHistory::RewindTo(Checkpoint checkpoint) {
+  for (const auto& [epoch, record] : head_.encoded_records) epochs_before_rewind_.insert(epoch);
+  head_ = std::move(checkpoint);
+}
+
 void MapHistory::HandleCertifiedRecord(EpochRecord record) {
   auto& [state, base_witnesses, encoded_records] = head_;
   const MapDelta& delta = record.delta;
@@ -20,6 +25,7 @@ void MapHistory::HandleCertifiedRecord(EpochRecord record) {
   const auto known = encoded_records.find(delta.epoch);
   if (known != encoded_records.end() && (delta.base_epoch == 0 || known->second == EncodeEpochRecord(record))) return;
   if (delta.base_epoch != state.map.epoch) {
+    if (PrecedesRewind(delta.epoch)) return;
     throw Failure("map fork: epoch {} is certified on base {}, but the history ends at epoch {}", delta.epoch,
                   delta.base_epoch, state.map.epoch);
   }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -38,16 +39,20 @@ class MapHistory {
   }
   void AddObserver(Observer observer) { observers_.push_back(std::move(observer)); }
 
-  // Rule E. Throws a Failure unless `record` is in the history, or follows its newest epoch.
+  // Rule E. Throws a Failure unless `record` is in the history, follows its newest epoch, or was abandoned. A monitor
+  // may hold an abandoned epoch until it has read etcd, but must certify no successor of it.
   void HandleCertifiedRecord(EpochRecord record);
 
   const Checkpoint& GetCheckpoint() const { return head_; }
   // Abandons the epochs after `checkpoint`.
-  void RewindTo(Checkpoint checkpoint) { head_ = std::move(checkpoint); }
+  void RewindTo(Checkpoint checkpoint);
+  // Whether `epoch` was certified before the call of RewindTo.
+  bool PrecedesRewind(Epoch epoch) const { return epochs_before_rewind_.contains(epoch); }
 
  private:
   Environment& environment_;
   Checkpoint head_;
+  std::set<Epoch> epochs_before_rewind_;
   std::map<std::pair<GroupId, RowVersion>, GroupRow> rows_;
   std::vector<Observer> observers_;
 };

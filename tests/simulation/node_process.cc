@@ -85,7 +85,10 @@ class ObservedStore final : public RecordingStore {
 
 Actor& NodeProcess::CreateActor() {
   const Scenario& scenario = environment_.scenario;
-  if (std::exchange(has_rebooted_, false)) proof_memory_.Reboot();
+  if (std::exchange(has_rebooted_, false)) {
+    proof_memory_.Reboot();
+    witness_proof_.Reboot();
+  }
   MemoryStoreOptions store_options = scenario.store;
   store_options.seed = environment_.random.DrawBits();
   StoreRecording* recording = records_stores_ ? &store_recordings_.emplace_back() : nullptr;
@@ -100,7 +103,8 @@ Actor& NodeProcess::CreateActor() {
   options_.seed = random.DrawBits();
   if (witness_image_.file_id == 0) witness_image_.file_id = random.DrawBits() | 1;
   witness_storage_.emplace(std::move(witness_image_), /*syncs_at_once=*/false);
-  witness_.emplace(*remembered_nonces_.insert(random.DrawBits()).first, *witness_storage_, *this);
+  witness_.emplace(random.DrawBits(), *witness_storage_, witness_proof_, *this);
+  remembered_nonces_.insert(witness_->GetStatus().process_nonce);
   node_ = Node::Create(options_, clock_, *store_, proof_memory_, *witness_, *this);
   RunBackgroundWork();
   if (random.DrawFlag(0.7)) return *node_;

@@ -11,6 +11,7 @@
 #include "simulation/recording_store.h"
 #include "support/replication/volatile_proof_memory.h"
 #include "support/store/memory_witness_storage.h"
+#include "support/witness/volatile_witness_proof.h"
 
 namespace kaskade::simulation {
 
@@ -94,6 +95,7 @@ class NodeProcess final : public Process {
   std::vector<WitnessImage> past_witness_images_;
   std::set<uint64_t> remembered_nonces_;
   VolatileProofMemory proof_memory_;
+  VolatileWitnessProof witness_proof_;
   bool has_rebooted_ = false;
   bool has_been_untrusted_ = false;
   bool records_stores_ = false;

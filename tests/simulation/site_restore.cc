@@ -12,9 +12,12 @@ SiteRestore::SiteRestore(Cluster& cluster)
     environment_.Schedule(environment_.random.DrawDuration(10ms, third), [this] { RestoreSnapshot(); });
   });
   cluster.history.AddObserver([this](const ClusterMap& /*previous*/, const MapDelta& delta) {
-    if (cluster_.late_node == kNoNode) abandoned_epochs_.insert(delta.epoch);
-    if (!is_late_node_severed_ || abandoned_epochs_.contains(delta.epoch)) return;
+    const bool has_effect = !delta.nodes.empty() || !delta.rows.empty();
+    if (!is_late_node_severed_ || !has_effect || cluster_.history.PrecedesRewind(delta.epoch)) return;
     is_late_node_severed_ = false;
+    if (environment_.AreFaultsActive() && environment_.random.DrawFlag(0.3))
+      return environment_.Schedule(environment_.random.DrawDuration(1us, 20ms),
+                                   [this] { RestartMonitorsBesideLateNode(); });
     environment_.Schedule(environment_.random.DrawDuration(300ms, 2s), [this] { SeverLateNode(false); });
   });
 }
@@ -52,6 +55,18 @@ void SiteRestore::RestoreSnapshot() {
   cluster_.lost_groups = {groups.begin(), groups.end()};
   cluster_.misplaced_groups.insert(misplaced_groups_.begin(), misplaced_groups_.end());
   SeverLateNode(true);
+}
+
+void SiteRestore::RestartMonitorsBesideLateNode() {
+  KASKADE_TRACE(environment_, "FAULT the monitors restart beside n{}", late_node_.GetNodeId());
+  Random& random = environment_.random;
+  for (MonitorProcess& monitor : cluster_.monitors) {
+    monitor.Kill(/*is_power_loss=*/true);
+    monitor.DeleteBackup();
+    monitor.StartAt(environment_.GetFaultEnd(random.DrawDuration(1ms, 200ms)));
+  }
+  if (random.DrawFlag(0.5)) cluster_.etcd.unavailable_until = environment_.GetFaultEnd(random.DrawDuration(200ms, 1s));
+  SeverLateNode(false);
 }
 
 void SiteRestore::SeverLateNode(bool is_severed) {

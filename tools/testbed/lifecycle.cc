@@ -77,6 +77,7 @@ Status FinishPowerLoss(const ClusterLayout& layout, std::span<const Component> c
           (is_node ? SimulatePowerLoss : DamageIndexLogs)(layout.GetDataDirectory(component), seed));
     }
     fs::remove(layout.GetProofFile(component));
+    fs::remove(layout.GetProofFile(component) += ".witness");
     fs::remove(layout.GetPowerLossFile(component));
   }
   return {};

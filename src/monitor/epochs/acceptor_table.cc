@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/instrumentation.h"
+#include "map/ballot.h"
 
 namespace kaskade {
 
@@ -87,6 +88,18 @@ const MonitorState* AcceptorTable::FindPreferredFork() const {
     }
   }
   return best == &state_ ? nullptr : best;
+}
+
+bool AcceptorTable::IsOutvoted(Epoch epoch) const {
+  const auto has_majority = [this](const MonitorState& state, const MonitorState& rival) {
+    return CountExclusiveHolders(state, rival) >= GetWitnessMajority(state.witnesses.nodes.size());
+  };
+  return std::ranges::any_of(forked_states_ | std::views::values, [&](const MonitorState& fork) {
+    // A node gets an epoch before its witness file learns that the epoch is certified.
+    const bool is_of_fork = fork.MayDescendFrom(epoch) || epoch == GetFollowingEpoch(fork.map.epoch);
+    return is_of_fork && !state_.MayDescendFrom(fork.map.epoch) && has_majority(state_, fork) &&
+           !has_majority(fork, state_);
+  });
 }
 
 }  // namespace kaskade

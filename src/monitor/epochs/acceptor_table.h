@@ -45,6 +45,9 @@ class AcceptorTable {
   // Rule E5. Returns the forked state that a larger share of its witnesses holds than any other, the monitor's
   // included.
   const MonitorState* FindPreferredFork() const;
+  // Rule E6: whether `epoch` is of a forked state that no majority of its witnesses holds, while a majority of those of
+  // the monitor's state holds that.
+  bool IsOutvoted(Epoch epoch) const;
 
  private:
   struct Entry {

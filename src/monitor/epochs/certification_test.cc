@@ -123,7 +123,7 @@ TEST_F(CertificationTest, TwoRestartedNodesOfThreeWaitForTheHolderOfAnEpoch) {
   EXPECT_EQ(GetStatus().at("up_node_count"), 3);
 }
 
-TEST_F(CertificationTest, RestartedNodeBesideAnAbsentOneNeedsAllNamedMonitors) {
+TEST_F(CertificationTest, RestartedNodeBesideAnAbsentOneNeedsMostNamedMonitors) {
   cluster_.KillNode(2);
   cluster_.RunFor(3s);
   cluster_.StartNode(1);
@@ -131,8 +131,47 @@ TEST_F(CertificationTest, RestartedNodeBesideAnAbsentOneNeedsAllNamedMonitors) {
   EXPECT_NE(cluster_.nodes[1].status.incarnation.value(), 0);
   cluster_.StartMonitor(2);
   cluster_.StartNode(1);
+  cluster_.RunFor(3s);
+  EXPECT_NE(cluster_.nodes[1].status.incarnation.value(), 0);
+  for (const uint32_t index : {1, 2}) cluster_.StartMonitor(index);
+  cluster_.StartNode(1);
   cluster_.RunFor(10s);
   EXPECT_EQ(cluster_.nodes[1].status.incarnation.value(), 0);
+}
+
+// With node 2 and one monitor, the former process of node 1 may have been a certain quorum.
+TEST_F(CertificationTest, RestartedNodeBesideOneThatIsNotNamedAbsentNeedsAllNamedMonitors) {
+  cluster_.nodes[2].is_running = false;
+  cluster_.StartMonitor(2);
+  cluster_.StartNode(1);
+  cluster_.RunFor(10s);
+  EXPECT_EQ(cluster_.nodes[1].status.incarnation.value(), 0);
+}
+
+// Nodes 1 and 2 are certain, but the base names node 2 as absent.
+class ReturnedWitnessTest : public CertificationTest {
+ protected:
+  ReturnedWitnessTest() {
+    cluster_.KillNode(2);
+    cluster_.RunFor(3s);
+    EXPECT_TRUE(GetState().witnesses.IsAbsent(2));
+    for (const uint32_t index : {1, 2}) cluster_.StopMonitor(index);
+    cluster_.nodes[0].is_running = false;
+    cluster_.nodes[2].is_running = true;
+  }
+};
+
+TEST_F(ReturnedWitnessTest, CountsOnlyBesideHalfOfTheNamedMonitors) {
+  const Epoch epoch = GetState().map.epoch;
+  cluster_.RunFor(10s);
+  EXPECT_EQ(GetState().map.epoch, epoch);
+  cluster_.StartMonitor(1);
+  EXPECT_TRUE(SetRate(1));
+}
+
+TEST_F(ReturnedWitnessTest, CountsAfterARestartOfAllMonitors) {
+  RestartMonitors();
+  EXPECT_TRUE(SetRate(1));
 }
 
 TEST_F(CertificationTest, SilentMonitorIsDroppedAndThenNeedsARestartQuorum) {
@@ -288,6 +327,13 @@ TEST_F(ForkTest, TransferThatACrashHasLostIsRepeatedBeforeItsTimeout) {
   EXPECT_TRUE(is_overwritten());
 }
 
+TEST_F(ForkTest, SiteRestartsWhileAWitnessHoldsTheAbandonedEpoch) {
+  cluster_.nodes[2].boot.logs = {{.group = kEpochMarkGroup, .last = {.term = abandoned_store_.head}}};
+  RestartSite({0, 1, 2});
+  EXPECT_TRUE(SetRate(3));
+  EXPECT_EQ(cluster_.nodes[2].last_reply->outcome, BootReply::Outcome::kDiverged);
+}
+
 TEST_F(ForkTest, OverrideContinuesTheHistoryThatMoreWitnessesHold) {
   cluster_.store = abandoned_store_;
   RestartSite({0, 1, 2});
@@ -410,6 +456,70 @@ TEST_F(SixWitnessTest, ThoseThatAProposalNamesCannotCertifyIt) {
   const Result<EpochRecord> proposal = DecodeEpochRecord(cluster_.store.records.rbegin()->second);
   ASSERT_EQ(proposal->witnesses.value().nodes.size(), 3);
   EXPECT_EQ(ListWitnesses().size(), 6);
+}
+
+TEST_F(SixWitnessTest, OneMoreMayFailAfterARack) {
+  for (const NodeId node : {2, 5}) cluster_.KillNode(node);
+  cluster_.RunFor(cluster_.options.witness_replacement_delay + 5s);
+  cluster_.KillNode(0);
+  EXPECT_TRUE(SetRate(1));
+}
+
+// The site returns to a snapshot without node 5, which holds the successors of that snapshot. The monitors stop as soon
+// as an epoch of the new history has registered a node.
+class RestoredSiteTest : public SixWitnessTest {
+ protected:
+  RestoredSiteTest() {
+    const TestStoreContents snapshot = cluster_.store;
+    std::vector<WitnessImage> images;
+    for (NodeId node = 0; node < 5; ++node) images.push_back(CopyWitnessFile(node));
+    EXPECT_TRUE(SetRate(1));
+    cluster_.RunFor(1s);
+    cluster_.store = snapshot;
+    cluster_.map = {};
+    cluster_.nodes[5].is_running = false;
+    cluster_.options.on_certified = [this](const EpochRecord& record) {
+      if (record.delta.base_epoch == 0 || record.delta.nodes.empty() || boot_epoch_ != 0) return;
+      boot_epoch_ = record.delta.epoch;
+      cluster_.is_reachable = [](PeerId, PeerId) { return false; };
+    };
+    RestartMonitors();
+    for (NodeId node = 0; node < 5; ++node) {
+      cluster_.nodes[node].ReplaceWitnessFile(images[node]);
+      cluster_.StartNode(node);
+    }
+    for (int step = 0; step < 10'000 && boot_epoch_ == 0; ++step) cluster_.RunFor(1ms);
+    EXPECT_NE(boot_epoch_, 0);
+    RestartMonitors();
+    cluster_.StartNode(5);
+    // Only node 5 offers a state at first.
+    cluster_.is_reachable = [](PeerId from, PeerId) { return from.role != Role::kNode || from.id == 5; };
+  }
+
+  void ExpectRestoredHistory() {
+    cluster_.is_reachable = [](PeerId, PeerId) { return true; };
+    cluster_.RunFor(5s);
+    for (uint32_t index = 0; index < 3; ++index) {
+      EXPECT_TRUE(cluster_.GetMonitor(index).GetState().MayDescendFrom(boot_epoch_));
+      EXPECT_EQ(cluster_.GetMonitor(index).GetMap().settings.GetRecoveryLimit(), 0);
+    }
+    EXPECT_TRUE(SetRate(2));
+  }
+
+  Epoch boot_epoch_ = 0;
+};
+
+TEST_F(RestoredSiteTest, MonitorsKeepTheHistoryInWhichNodesHaveBooted) {
+  cluster_.RunFor(2s);
+  ExpectRestoredHistory();
+}
+
+TEST_F(RestoredSiteTest, StoreReplacesAStateThatWasOfferedDuringItsOutage) {
+  cluster_.fails_reads = true;
+  cluster_.RunFor(2s);
+  ASSERT_EQ(GetRate(), 1);
+  cluster_.fails_reads = false;
+  ExpectRestoredHistory();
 }
 
 class LargeCertificationTest : public CertificationTest {
@@ -543,6 +653,15 @@ TEST_F(UpgradeTest, RepairNeedsAllNodes) {
   EXPECT_EQ(cluster_.store.head, 0);
   cluster_.StartNode(0);
   EXPECT_TRUE(SetRate(2));
+}
+
+TEST_F(UpgradeTest, NewStoresConfirmTheStateOnlyOnceAllNodesHaveStarted) {
+  const Epoch epoch = cluster_.store.head;
+  for (const NodeId node : {0, 1}) cluster_.nodes[node].boot.store_id += 100;
+  RestartSite({0, 1});
+  EXPECT_EQ(cluster_.store.head, epoch);
+  cluster_.StartNode(2);
+  EXPECT_TRUE(SetRate(1));
 }
 
 TEST_F(UpgradeTest, LostEpochStopsTheMonitors) {

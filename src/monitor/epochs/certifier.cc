@@ -61,7 +61,7 @@ void Certifier::HandleRequest(PeerId sender, WitnessRequest request) {
 void Certifier::HandleReply(PeerId sender, const WitnessReply& reply) {
   if (reply.kind < kStore) return;
   // A late reply counts here too: while the file holds an abandoned epoch, it is missing from every restart quorum.
-  if (claims_.IsAbandoned(reply.status.epoch)) return SendMissingRecords(sender, reply.status.epoch);
+  if (claims_.IsAbandonedOrOutvoted(reply.status.epoch)) return SendMissingRecords(sender, reply.status.epoch);
   if (reply.base_epoch != state_.map.epoch) return;
   if (reply.status.epoch != reply.base_epoch) return SendMissingRecords(sender, reply.status.epoch);
   next_transfer_times_.erase(sender);
@@ -102,6 +102,10 @@ std::vector<NodeId> Certifier::ListMissingWitnesses() const {
 }
 
 TimePoint Certifier::Lead() {
+  // The votes of this phase may precede the end of a monitor that it has not counted.
+  if (IsWaiting() && next_prepare_time_ == kNever && ListEndedMonitors().size() > ended_monitors_.size() &&
+      HasQuorum(/*counts_refusals=*/true) && clock_.now >= phase_start_time_ + options_.witness_retry_interval)
+    next_prepare_time_ = clock_.now;
   // A higher ballot without a quorum would only preempt another leader, which may have one or an override.
   if (clock_.now >= next_prepare_time_ && (!IsWaiting() || is_override_on_ || HasQuorum(/*counts_refusals=*/true))) {
     KASKADE_COVER("monitor: ballot prepared");
@@ -136,6 +140,7 @@ void Certifier::StartPhase(Phase phase) {
   phase_start_time_ = clock_.now;
   next_prepare_time_ = kNever;
   votes_.clear();
+  ended_monitors_ = ListEndedMonitors();
   are_monitors_asked_ = KASKADE_PLANTED_BUG("ask_monitors_first");
   if (!KASKADE_PLANTED_BUG("skip_own_acceptor")) {
     // Rule E2, step 4: no witness may accept what this monitor's acceptor would not report to a monitor quorum.
@@ -185,6 +190,8 @@ WitnessTally Certifier::CountVotes(bool counts_refusals) const {
   WitnessTally tally{.witness_count = witnesses.size()};
   if (KASKADE_PLANTED_BUG("half_certifies") && witnesses.size() % 2 == 0) --tally.witness_count;
   for (const Witness& witness : witnesses) {
+    const bool is_absent = state_.witnesses.IsAbsent(witness.node);
+    tally.absent_count += is_absent ? 1 : 0;
     const auto vote = votes_.find(MakeNodePeer(witness.node));
     if (vote == votes_.end() || !(vote->second.is_granted || counts_refusals)) continue;
     const WitnessStatus& status = vote->second.status;
@@ -195,34 +202,72 @@ WitnessTally Certifier::CountVotes(bool counts_refusals) const {
     ++tally.reply_count;
     tally.empty_count += is_empty ? 1 : 0;
     tally.certain_count += is_certain && !is_empty ? 1 : 0;
+    tally.present_certain_count += is_certain && !is_empty && !is_absent ? 1 : 0;
   }
   return tally;
 }
 
-bool Certifier::HasQuorum(bool counts_refusals) const {
-  WitnessTally tally = CountVotes(counts_refusals);
-  const bool is_named =
-      state_.FindMonitor(options_.index) != nullptr || KASKADE_PLANTED_BUG("unnamed_monitor_uses_majority");
-  if (is_named && tally.HasCertainQuorum()) return true;
-  const auto silent_count = std::ranges::count_if(state_.witnesses.monitors, [&](const NamedMonitor& monitor) {
+bool Certifier::IsIndexNamed() const {
+  return state_.FindMonitor(options_.index) != nullptr || KASKADE_PLANTED_BUG("unnamed_monitor_uses_majority");
+}
+
+std::optional<WitnessStatus> Certifier::FindMonitorStatus(uint32_t index) const {
+  if (index == options_.index) return GetStatus();
+  const WitnessStatus* status = acceptors_.FindStatus(MakeMonitorPeer(index));
+  return status != nullptr ? std::optional(*status) : std::nullopt;
+}
+
+std::vector<uint32_t> Certifier::ListEndedMonitors() const {
+  std::vector<uint32_t> indexes;
+  for (const NamedMonitor& monitor : state_.witnesses.monitors) {
+    const std::optional<WitnessStatus> status = FindMonitorStatus(monitor.index);
+    if (status && status->epoch == state_.map.epoch && status->process_nonce != monitor.process_nonce)
+      indexes.push_back(monitor.index);
+  }
+  return indexes;
+}
+
+bool Certifier::HasQuorumWithMonitors(const WitnessTally& tally, bool counts_refusals) const {
+  const std::vector<uint32_t> ended_monitors = counts_refusals ? ListEndedMonitors() : ended_monitors_;
+  const size_t named_count = state_.witnesses.monitors.size();
+  size_t vote_count = 0;
+  size_t ended_count = 0;
+  for (const NamedMonitor& monitor : state_.witnesses.monitors) {
     const PeerId peer = MakeMonitorPeer(monitor.index);
-    const WitnessStatus own_status = GetStatus();
-    const WitnessStatus* status = monitor.index == options_.index ? &own_status : acceptors_.FindStatus(peer);
-    if (!counts_refusals) status = HasGranted(peer) ? &votes_.at(peer).status : nullptr;
-    return status == nullptr ||
-           (status->process_nonce != monitor.process_nonce && !KASKADE_PLANTED_BUG("restarted_monitor_answers"));
-  });
-  if (MayAskMonitors(tally) && silent_count <= (KASKADE_PLANTED_BUG("omit_one_monitor") ? 1 : 0) &&
-      !KASKADE_PLANTED_BUG("no_monitor_quorum")) {
+    std::optional<WitnessStatus> status = FindMonitorStatus(monitor.index);
+    if (!counts_refusals) status = HasGranted(peer) ? std::optional(votes_.at(peer).status) : std::nullopt;
+    if (status &&
+        (status->process_nonce == monitor.process_nonce || KASKADE_PLANTED_BUG("restarted_monitor_answers"))) {
+      ++vote_count;
+    } else if (Contains(ended_monitors, monitor.index)) {
+      ++ended_count;
+    }
+  }
+  if (IsIndexNamed() && tally.HasCertainMajority() && 2 * (vote_count + ended_count) >= named_count) {
+    KASKADE_COVER("monitor: return quorum");
+    return true;
+  }
+  if (!MayAskMonitors(tally) || KASKADE_PLANTED_BUG("no_monitor_quorum")) return false;
+  if (vote_count + (KASKADE_PLANTED_BUG("omit_one_monitor") ? 1 : 0) >= named_count) {
     KASKADE_COVER("monitor: monitor quorum");
     return true;
   }
+  if (!tally.BlocksCertainQuorums() || 2 * vote_count <= named_count) return false;
+  KASKADE_COVER("monitor: blocking quorum");
+  return true;
+}
+
+bool Certifier::HasQuorum(bool counts_refusals) const {
+  WitnessTally tally = CountVotes(counts_refusals);
+  if (KASKADE_PLANTED_BUG("absent_witness_needs_no_monitors") && tally.HasCertainMajority() && IsIndexNamed())
+    return true;
+  if ((IsIndexNamed() && tally.HasCertainQuorum()) || HasQuorumWithMonitors(tally, counts_refusals)) return true;
   if (KASKADE_PLANTED_BUG("shrink_restart_quorum")) ++tally.reply_count;
   if (KASKADE_PLANTED_BUG("restart_needs_all") && tally.reply_count < tally.witness_count)
     tally = {tally.witness_count};
   // Rule E4: more witnesses than tolerated may have been restored, if none supplies a reported epoch. Only
   // a granted prepare shows whether one does.
-  if (tally.HasRestartQuorum() && (counts_refusals || claims_.GetHighestEpoch() == state_.map.epoch)) return true;
+  if (tally.HasRestartQuorum() && (counts_refusals || !claims_.HasLaterClaim())) return true;
   return is_override_on_ && next_prepare_time_ == kNever && !acceptors_.HasUnfetchedOffer() &&
          clock_.now >= phase_start_time_ + options_.witness_timeout;
 }
@@ -252,7 +297,7 @@ void Certifier::FinishPhaseOnQuorum() {
 }
 
 void Certifier::SendMissingRecords(PeerId peer, Epoch epoch) {
-  const bool may_replace = state_.MayDescendFrom(epoch) || claims_.IsAbandoned(epoch);
+  const bool may_replace = state_.MayDescendFrom(epoch) || claims_.IsAbandonedOrOutvoted(epoch);
   if (!may_replace && !KASKADE_PLANTED_BUG("accept_older_base")) return;
   TimePoint& next_time = next_transfer_times_[peer];
   if (clock_.now < next_time || network_.IsCongested(peer) || acceptors_.HasOtherHistoryId(peer)) return;

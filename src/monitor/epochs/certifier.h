@@ -68,6 +68,14 @@ class Certifier {
   bool HasGranted(PeerId peer) const { return votes_.contains(peer) && votes_.at(peer).is_granted; }
   // With `counts_refusals`, both say what a higher ballot would achieve.
   WitnessTally CountVotes(bool counts_refusals) const;
+  // Whether the base names a process with this monitor's index.
+  bool IsIndexNamed() const;
+  // Returns the latest status of monitor `index`, which may be this one.
+  std::optional<WitnessStatus> FindMonitorStatus(uint32_t index) const;
+  // Returns the indexes of the named monitor processes whose successors hold the base, and so have outlived them.
+  std::vector<uint32_t> ListEndedMonitors() const;
+  // Whether the named monitors complete a quorum with `tally`.
+  bool HasQuorumWithMonitors(const WitnessTally& tally, bool counts_refusals) const;
   bool HasQuorum(bool counts_refusals) const;
   void FinishPhaseOnQuorum();
   // Repeats the current request with the records that an acceptor at `epoch` lacks, if it may take them.
@@ -90,6 +98,7 @@ class Certifier {
   std::optional<StateRecord> record_;  // The proposal, or while preparing the reported record with the highest ballot.
   WitnessBallot record_ballot_;        // That ballot.
   std::map<PeerId, Vote> votes_;       // On the current phase. A monitor's counts only after those of a majority.
+  std::vector<uint32_t> ended_monitors_;  // ListEndedMonitors before the first request of the current phase.
   bool are_monitors_asked_ = false;
   bool is_override_on_ = false;
   TimePoint phase_start_time_;

@@ -60,6 +60,12 @@ bool EpochLog::CanCommit() const {
          !certifier_.IsProposing();
 }
 
+bool EpochLog::NeedsNamingEpoch() const {
+  if (KASKADE_PLANTED_BUG("boot_in_first_epoch")) return false;
+  const NamedMonitor process{options_.index, certifier_.GetStatus().process_nonce};
+  return state_.HasWitnesses() && (IsOverriding() || !Contains(state_.witnesses.monitors, process));
+}
+
 Epoch EpochLog::GetNextEpoch(Epoch min_epoch) const {
   const Epoch epoch = std::max(claims_.GetHighestEpoch(), min_epoch);
   if (epoch != 0 && epoch == created_epoch_ && epoch == state_.map.epoch) return GetFollowingEpoch(epoch);
@@ -102,6 +108,7 @@ void EpochLog::StartOverride(TimePoint deadline, EpochStore::DoneCallback done) 
     spdlog::warn("more witnesses hold the history of epoch {}, which is continued instead", fork->map.epoch);
     ReplaceState(*fork);
   }
+  is_state_offered_ = false;
   override_deadline_ = deadline;
   override_start_epoch_ = created_epoch_;
   override_done_ = std::move(done);
@@ -127,7 +134,7 @@ bool EpochLog::HandleMessage(PeerId sender, Message& message) {
     certifier_.HandleReply(sender, *reply);
     ApplyCertifiedRecord();
     if (reply->kind == WitnessRequest::Kind::kFetch) {
-      AdoptRecords(reply->records);
+      AdoptOffer(reply->records);
       acceptors_.FinishFetch(sender);
       RequestRead();
     }
@@ -159,11 +166,13 @@ void EpochLog::HandleBeacon(PeerId sender, const MonitorBeacon& beacon) {
   is_confirmed_ |= beacon.can_lead && IsLoaded() && beacon.epoch == state_.map.epoch;
 }
 
-void EpochLog::HandleNodeClaim(NodeId node, Epoch epoch) {
+void EpochLog::HandleNodeClaim(NodeId node, Epoch epoch, bool is_store_new) {
   acceptors_.QueryNode(node);
   if (acceptors_.HasOtherHistoryId(MakeNodePeer(node))) return;
   HandleClaim(epoch);
-  if (!is_confirmed_ || lacks_state_) reporting_nodes_.insert(node);
+  if (is_confirmed_ && !lacks_state_) return;
+  reporting_nodes_.insert(node);
+  if (!is_store_new) nodes_with_history_.insert(node);
 }
 
 void EpochLog::HandleClaim(Epoch epoch) {
@@ -189,6 +198,14 @@ void EpochLog::AdoptRecords(std::span<const StateRecord> records, bool may_aband
   } else {
     acceptors_.AddForkedState(std::move(state));
   }
+}
+
+void EpochLog::AdoptOffer(std::span<const StateRecord> records) {
+  const Epoch previous_epoch = state_.map.epoch;
+  AdoptRecords(records);
+  if (KASKADE_PLANTED_BUG("prefer_offer_to_store")) return;
+  // A store that already lacks this monitor's history is the one that was restored.
+  is_state_offered_ |= state_.map.epoch != previous_epoch && !lacks_state_;
 }
 
 void EpochLog::ReplaceState(const MonitorState& state) {
@@ -254,9 +271,12 @@ TimePoint EpochLog::Lead() {
   }
   if (!IsLoaded()) return kNever;
   if (!state_.HasWitnesses()) {
-    if (lacks_state_ && state_.map.epoch != 0 && !claims_.HasOpenClaim() && CountSilentNodes() == 0) RepairStore();
+    if (lacks_state_ && state_.map.epoch != 0 && !claims_.HasOpenClaim() && CountSilentNodes(reporting_nodes_) == 0)
+      RepairStore();
     return kNever;
   }
+  if (!lacks_state_ && !is_state_offered_)
+    claims_.MarkOutvotedEpochs(std::bind_front(&AcceptorTable::IsOutvoted, &acceptors_));
   if (certifier_.IsPrepared()) {
     is_confirmed_ = true;
     if (stored_successor_) {
@@ -284,12 +304,18 @@ void EpochLog::RepairStore() {
   });
 }
 
-size_t EpochLog::CountSilentNodes() const {
+size_t EpochLog::CountSilentNodes(const std::set<NodeId>& reporting_nodes) const {
   size_t count = 0;
   for (NodeId node = 0; node < state_.map.nodes.size(); ++node) {
-    if ((state_.map.nodes[node].in || state_.map.nodes[node].up) && !reporting_nodes_.contains(node)) ++count;
+    if ((state_.map.nodes[node].in || state_.map.nodes[node].up) && !reporting_nodes.contains(node)) ++count;
   }
   return count;
+}
+
+// A new store may stand for a disk that is not mounted, and holds later epochs. It only ends the wait for its node.
+bool EpochLog::IsConfirmedByNodes() const {
+  return CountSilentNodes(nodes_with_history_) < nodes_with_history_.size() ||
+         (!nodes_with_history_.empty() && CountSilentNodes(reporting_nodes_) == 0);
 }
 
 void EpochLog::StopLeading() {
@@ -302,13 +328,13 @@ void EpochLog::StopLeading() {
 TimePoint EpochLog::Poll() {
   // The store's state comes first, since of two histories it is more likely to be the current one.
   if (finished_read_count_ != 0) {
-    if (backup_) AdoptRecords({&*backup_, 1});
+    if (backup_) AdoptOffer({&*backup_, 1});
     if (backup_ && backup_->epoch == state_.map.epoch) required_read_ = RequestRead();
     backup_.reset();
     acceptors_.FetchOffer();
   }
   if (!is_confirmed_ && !state_.HasWitnesses() && IsLoaded() && !claims_.HasOpenClaim()) {
-    is_confirmed_ = state_.map.groups.empty() || CountSilentNodes() < reporting_nodes_.size();
+    is_confirmed_ = state_.map.groups.empty() || IsConfirmedByNodes();
   }
   if (clock_.now >= next_status_time_) {
     next_status_time_ = clock_.now + options_.witness_retry_interval;
@@ -330,7 +356,7 @@ void EpochLog::AppendRecord(Epoch expected_head, const StateRecord& record, Epoc
                   if (status.ok()) {
                     store_status_ = status;
                     store_head_ = epoch;
-                    lacks_state_ = false;
+                    lacks_state_ = is_state_offered_ = false;
                   } else {
                     required_read_ = RequestRead();
                     // The next append follows the read, and a full store refuses it at once.
@@ -351,10 +377,14 @@ bool EpochLog::CheckEpochIsAbsent(Epoch epoch) {
   return successful_read_ >= reads_by_checked_epoch_.try_emplace(epoch, GetNextRead()).first->second;
 }
 
+bool EpochLog::NeedsFullRead() const {
+  return is_state_offered_ && (!IsLoaded() || (lacks_state_ && store_head_ != fully_read_head_));
+}
+
 void EpochLog::StartRead() {
   is_reading_ = true;
   next_read_time_ = clock_.now + options_.store_read_interval;
-  const Epoch known_epoch = state_.map.epoch;
+  const Epoch known_epoch = NeedsFullRead() ? 0 : state_.map.epoch;
   store_.Read(known_epoch, [this, known_epoch, append_count = append_count_](const Result<EpochRange>& range) {
     is_reading_ = false;
     ++finished_read_count_;
@@ -374,11 +404,14 @@ Status EpochLog::HandleStoredRecords(Epoch known_epoch, const EpochRange& range)
   const Result<std::vector<StateRecord>> records = TraceRecords(known_epoch, range);
   if (records.code() == StatusCode::kCorrupted) return records.status();
   store_head_ = range.head;
+  if (known_epoch == 0) fully_read_head_ = range.head;
   bool has_state = records.ok();
   if (records.ok() && !records->empty()) {
-    // Only a certified epoch is extended, or written as a snapshot.
+    // Only a certified epoch is extended, or written as a snapshot. Rule E4: of two histories, the store's is
+    // continued, also if an offer has arrived before this read.
     const StateRecord& head = records->back();
-    AdoptRecords(std::span(*records).first(records->size() - (head.base_epoch == 0 ? 0 : 1)));
+    AdoptRecords(std::span(*records).first(records->size() - (head.base_epoch == 0 ? 0 : 1)),
+                 /*may_abandon=*/is_state_offered_);
     if (head.base_epoch == state_.map.epoch &&
         (!state_.HasWitnesses() || KASKADE_PLANTED_BUG("extend_uncertified_base"))) {
       ApplySuccessor(head);
@@ -392,10 +425,13 @@ Status EpochLog::HandleStoredRecords(Epoch known_epoch, const EpochRange& range)
   if (state_.map.epoch != known_epoch && state_.map.epoch != range.head && !stored_successor_) RequestRead();
   if (!has_state && !lacks_state_) {
     reporting_nodes_.clear();
+    nodes_with_history_.clear();
     spdlog::error("the map store ends at epoch {}, and lacks a record up to epoch {}", range.head,
                   std::max(range.head, known_epoch));
   }
   lacks_state_ = !has_state;
+  if (has_state && range.head >= state_.map.epoch) is_state_offered_ = false;
+  if (NeedsFullRead()) required_read_ = RequestRead();
   return {};
 }
 

@@ -46,6 +46,9 @@ class EpochLog {
   bool CanCommit() const;
   // Whether the leader must commit an epoch, even an empty one.
   bool NeedsEpoch() const { return is_store_repaired_ || IsOverriding() || claims_.HasOpenClaim(); }
+  // Rule E4: whether the next epoch may only name witnesses and monitors. Its base may be a restored one, and a monitor
+  // that is offered the base's former successor abandons this epoch, unless another has followed it.
+  bool NeedsNamingEpoch() const;
   // Returns the epoch of the next commit, which is above `min_epoch` and every reported one. It follows the current one
   // directly only if this process committed that, so that no two records share an epoch.
   Epoch GetNextEpoch(Epoch min_epoch) const;
@@ -69,8 +72,8 @@ class EpochLog {
   bool HandleMessage(PeerId sender, Message& message);
   void HandleDisconnect(PeerId peer) { acceptors_.HandleDisconnect(peer); }
   void HandleBeacon(PeerId sender, const MonitorBeacon& beacon);
-  // Notes that `node` has seen `epoch`.
-  void HandleNodeClaim(NodeId node, Epoch epoch);
+  // Notes that `node` has seen `epoch`. `is_store_new` says that its store has seen none, and is unknown to the state.
+  void HandleNodeClaim(NodeId node, Epoch epoch, bool is_store_new = false);
   // Offers a snapshot, which is considered after the store's state.
   void SetBackup(const EpochRecord& snapshot) { backup_ = MakeStateRecord(snapshot); }
 
@@ -85,6 +88,8 @@ class EpochLog {
 
   // Applies the certified and consecutive `records` if they descend from the state, or in any case with `may_abandon`.
   void AdoptRecords(std::span<const StateRecord> records, bool may_abandon = false);
+  // Like AdoptRecords, for `records` from another source than the store.
+  void AdoptOffer(std::span<const StateRecord> records);
   void ReplaceState(const MonitorState& state);
   // Returns false unless `encoded` is a valid successor of the state.
   bool ApplySuccessor(StateRecord encoded, uint64_t commit_unix_us = 0);
@@ -98,8 +103,12 @@ class EpochLog {
   bool CanAppend() const { return IsLoaded() && !is_appending_ && successful_read_ >= required_read_; }
   void AppendRecord(Epoch expected_head, const StateRecord& record, EpochStore::DoneCallback done);
   void RepairStore();
-  // Counts the nodes that are in or up, and are not in `reporting_nodes_`.
-  size_t CountSilentNodes() const;
+  // Counts the nodes that are in or up, and are not in `reporting_nodes`.
+  size_t CountSilentNodes(const std::set<NodeId>& reporting_nodes) const;
+  // Whether the nodes' reports show that a state without witnesses is the newest.
+  bool IsConfirmedByNodes() const;
+  // Whether the store may hold another certified history, which only a read of all its records shows.
+  bool NeedsFullRead() const;
   uint64_t GetNextRead() const { return finished_read_count_ + (is_reading_ ? 2 : 1); }
   void StartRead();
   Status HandleStoredRecords(Epoch known_epoch, const EpochRange& range);
@@ -116,7 +125,8 @@ class EpochLog {
   AcceptorTable acceptors_;
   Certifier certifier_;
   std::optional<StateRecord> backup_;
-  std::set<NodeId> reporting_nodes_;  // Since the start, or the loss of the store. They replace absent witnesses.
+  std::set<NodeId> reporting_nodes_;     // Since the start, or the loss of the store. They replace absent witnesses.
+  std::set<NodeId> nodes_with_history_;  // Those of them whose stores are not new.
   bool is_confirmed_ = false;
   TimePoint next_status_time_;
 
@@ -134,6 +144,8 @@ class EpochLog {
   std::optional<StateRecord> stored_successor_;  // Of the state. The store has held it, but it may be uncertified.
   bool lacks_state_ = false;                     // `store_head_` does not descend from the state.
   bool is_store_repaired_ = false;               // Until the next commit, which shows that the state is the newest.
+  bool is_state_offered_ = false;                // AdoptOffer has changed it, and the store has not held it since.
+  Epoch fully_read_head_ = 0;                    // `store_head_` at the latest read of all records.
   std::map<Epoch, uint64_t> reads_by_checked_epoch_;
   uint64_t finished_read_count_ = 0;
   uint64_t successful_read_ = 0;

@@ -193,6 +193,12 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
   return builder;
 }
 
+EpochBuilder EpochPlanner::PlanNamingEpoch() const {
+  EpochBuilder builder = StartEpoch();
+  witness_policy_.UpdateWitnesses(builder);
+  return builder;
+}
+
 EpochBuilder EpochPlanner::StartEpoch() const {
   if (witness_policy_.MayNameWitnesses()) return {state_, log_.GetNextEpoch(kFirstWideEpoch)};
   return {state_, log_.GetNextEpoch(options_.uses_takeovers ? kFirstBallotEpoch : 0)};

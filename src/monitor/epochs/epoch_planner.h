@@ -47,6 +47,8 @@ class EpochPlanner {
 
   // Returns the next epoch if one is due and changes anything.
   std::optional<EpochBuilder> PlanEpoch();
+  // Returns an epoch that changes only the witnesses and the named monitors (EpochLog::NeedsNamingEpoch).
+  EpochBuilder PlanNamingEpoch() const;
   // Begin and complete an epoch, such as one for an operator's command.
   EpochBuilder StartEpoch() const;
   void FinishEpoch(EpochBuilder& builder);

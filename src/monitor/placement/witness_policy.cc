@@ -82,11 +82,21 @@ std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candida
   const LimitedDomain domain = ChooseLimitedDomain(candidates);
   Selection selection = TakeFromDomainsInTurn(candidates, domain);
   if (std::ranges::any_of(selection, &WitnessCandidate::is_failed)) {
+    const auto keep_better = [&](Selection other) {
+      if (other.size() >= kMinWitnessCount && CountToleratedFailures(other) > CountToleratedFailures(selection))
+        selection = std::move(other);
+    };
     Selection healthy = candidates;
     std::erase_if(healthy, [](const WitnessCandidate& candidate) { return candidate.is_failed; });
-    healthy = TakeFromDomainsInTurn(healthy, domain);
-    if (healthy.size() >= kMinWitnessCount && CountToleratedFailures(healthy) > CountToleratedFailures(selection)) {
-      selection = std::move(healthy);
+    keep_better(TakeFromDomainsInTurn(healthy, domain));
+    if (CountToleratedFailures(selection) <= 0) {
+      Selection unlimited = TakeFromDomainsInTurn(healthy, ChooseLimitedDomain(healthy));
+      // One more witness does not raise the majority of an even number, and lets its rack replace another on its
+      // return.
+      const auto failed = std::ranges::find_if(selection, &WitnessCandidate::is_failed);
+      if (unlimited.size() % 2 == 0 && unlimited.size() < kMaxWitnessCount && failed != selection.end())
+        unlimited.push_back(*failed);
+      keep_better(std::move(unlimited));
     }
   }
   std::vector<NodeId> nodes(selection.size());
@@ -111,6 +121,7 @@ void WitnessPolicy::UpdateWitnesses(EpochBuilder& builder) const {
   const MonitorState& base = builder.GetBase();
   WitnessSet witnesses{.history_id = base.witnesses.history_id, .monitors = ListMonitors()};
   if (witnesses.history_id == 0) witnesses.history_id = std::mt19937_64(options_.seed ^ builder.GetEpoch())() | 1;
+  std::vector<NodeId> absent_nodes;
   for (const NodeId node : ChooseNodes(builder)) {
     // Any process that has started by now will have seen all that its node is asked about this epoch.
     const WitnessStatus* status = acceptors_.FindStatus(MakeNodePeer(node));
@@ -118,13 +129,30 @@ void WitnessPolicy::UpdateWitnesses(EpochBuilder& builder) const {
     Witness witness = named != nullptr ? *named : Witness{node};
     if (status != nullptr) witness = {node, status->file_id, status->process_nonce};
     witnesses.nodes.push_back(witness);
+    if (IsAbsent(builder, node)) absent_nodes.push_back(node);
   }
   if (witnesses.nodes.empty()) return;
+  if (!absent_nodes.empty()) witnesses.absent_nodes.emplace() = std::move(absent_nodes);
   if (base.HasWitnesses() &&
       !std::ranges::equal(witnesses.nodes, base.witnesses.nodes, {}, &Witness::node, &Witness::node))
     KASKADE_COVER("monitor: witnesses changed");
   if (!base.HasWitnesses()) RaiseVersionForWitnesses(builder);
   builder.SetWitnesses(std::move(witnesses));
+}
+
+bool WitnessPolicy::HasTimedOut(const EpochBuilder& builder, NodeId node) const {
+  return !builder.GetNode(node).up && !builder.GetBase().map.GetNode(node).up &&
+         reports_.GetTimeSinceChange(node) >= options_.witness_replacement_delay;
+}
+
+// A paused witness keeps its connection, and is certain when it resumes. As an absent one it would also need monitors.
+bool WitnessPolicy::IsAbsent(const EpochBuilder& builder, NodeId node) const {
+  const MonitorState& base = builder.GetBase();
+  const PeerId peer = MakeNodePeer(node);
+  if (!base.map.HasVersion(ClusterVersion::kServersAfter030) || builder.GetNode(node).up ||
+      acceptors_.IsAnswering(peer))
+    return false;
+  return base.witnesses.IsAbsent(node) || acceptors_.FindStatus(peer) == nullptr || HasTimedOut(builder, node);
 }
 
 std::vector<NodeId> WitnessPolicy::ChooseNodes(const EpochBuilder& builder) const {
@@ -145,12 +173,10 @@ std::vector<NodeId> WitnessPolicy::ChooseNodes(const EpochBuilder& builder) cons
     const NodeStatus* status = reports_.FindStatus(node);
     const bool may_sync = !Contains(silent_witnesses, node) && (status == nullptr || !status->slow);
     const bool is_running = is_booting || (is_reachable && may_sync && (record.up || is_override));
-    const bool has_timed_out = !record.up && !base.map.GetNode(node).up &&
-                               reports_.GetTimeSinceChange(node) >= options_.witness_replacement_delay;
     const bool is_witness = base.FindWitness(peer) != nullptr;
     // Without its file ID a new witness would count as empty, and so use up a tolerated loss.
     if (!is_witness && acceptors_.FindStatus(peer) == nullptr && !KASKADE_PLANTED_BUG("name_unknown_witness")) continue;
-    const bool is_failed = !is_running && (is_override || has_timed_out || (!is_witness && record.evicted));
+    const bool is_failed = !is_running && (is_override || HasTimedOut(builder, node) || record.evicted);
     (record.in ? candidates : out_candidates)
         .push_back({node, record.rack, is_witness, is_running, is_failed, record.GetHost()});
     if (is_running) running_nodes.push_back(node);

@@ -18,6 +18,7 @@ struct WitnessCandidate {
 
 // Rule E1. Returns up to kMaxWitnessCount of `candidates`, in node order, taken from the racks in turn. With three or
 // more racks, none holds over a third of them, or two of five. It keeps the present witnesses where it can.
+// Failed racks do not count for that limit if it would otherwise leave no majority after one more failure.
 std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candidates);
 
 // Names the witnesses and the monitor processes of each epoch, and raises the cluster version with the first witnesses.
@@ -33,6 +34,10 @@ class WitnessPolicy {
   void UpdateWitnesses(EpochBuilder& builder) const;
 
  private:
+  // Whether `node` has been down for the replacement delay.
+  bool HasTimedOut(const EpochBuilder& builder, NodeId node) const;
+  // Rule E1: whether the epoch names the witness `node` as absent.
+  bool IsAbsent(const EpochBuilder& builder, NodeId node) const;
   std::vector<NodeId> ChooseNodes(const EpochBuilder& builder) const;
   std::vector<NamedMonitor> ListMonitors() const;
 

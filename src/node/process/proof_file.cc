@@ -32,6 +32,16 @@ struct Contents {
 
 Result<std::string> ReadKernelBootId() { return ReadFile("/proc/sys/kernel/random/boot_id", 64); }
 
+// Returns nothing unless `path` is a readable regular file of this user.
+std::optional<std::string> ReadOwnedFile(const std::filesystem::path& path) {
+  struct stat attributes{};
+  if (::lstat(path.c_str(), &attributes) != 0 || !S_ISREG(attributes.st_mode) || attributes.st_uid != ::geteuid()) {
+    return std::nullopt;
+  }
+  Result<std::string> bytes = ReadFile(path, kMaxFileSize);
+  return bytes.ok() ? std::optional(*std::move(bytes)) : std::nullopt;
+}
+
 }  // namespace
 
 Status CheckProofFilePath(const std::filesystem::path& path, const std::filesystem::path& data_directory) {
@@ -52,13 +62,9 @@ Status CheckProofFilePath(const std::filesystem::path& path, const std::filesyst
 }
 
 std::optional<DiskProof> ProofFile::LoadProof() {
-  struct stat attributes{};
-  if (::lstat(path_.c_str(), &attributes) != 0 || !S_ISREG(attributes.st_mode) || attributes.st_uid != ::geteuid()) {
-    return std::nullopt;
-  }
-  const Result<std::string> bytes = ReadFile(path_, kMaxFileSize);
+  const std::optional<std::string> bytes = ReadOwnedFile(path_);
   const Result<std::string> boot_id = ReadKernelBootId();
-  if (!bytes.ok() || !boot_id.ok() || bytes->size() < sizeof(Sequence)) return std::nullopt;
+  if (!bytes || !boot_id.ok() || bytes->size() < sizeof(Sequence)) return std::nullopt;
   const std::string encoded = bytes->substr(sizeof(Sequence));
   std::optional<Contents> contents = Decode<Contents>(encoded);
   if (!contents) contents = Decode<Contents>(encoded + '\0');  // Without a nonce, as is the identity of that boot.
@@ -106,6 +112,37 @@ Status ProofFile::ReplaceMappedFile(const DiskProof& proof) {
   mapped_sequence_ = std::move(mapping);
   mapped_inode_ = attributes.st_ino;
   return {};
+}
+
+bool WitnessProofFile::ResolvePrefix() {
+  if (!prefix_.empty()) return true;
+  const Result<std::string> boot_id = ReadKernelBootId();
+  struct stat attributes{};
+  if (!boot_id.ok() || ::stat(witness_path_.c_str(), &attributes) != 0) return false;
+  prefix_ = fmt::format("{}{}\n", *boot_id, attributes.st_ino);
+  return true;
+}
+
+// A proof counts only once it is unlinked, since a file that this process cannot update would become outdated.
+std::optional<WitnessProof> WitnessProofFile::TakeProof() {
+  const std::optional<std::string> bytes = ReadOwnedFile(path_);
+  const bool is_removed = ::unlink(path_.c_str()) == 0;
+  file_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!bytes || !is_removed || !ResolvePrefix()) return std::nullopt;
+  if (bytes->size() != prefix_.size() + sizeof(WitnessProof) || !bytes->starts_with(prefix_)) return std::nullopt;
+  WitnessProof proof;
+  std::memcpy(&proof, bytes->data() + prefix_.size(), sizeof(proof));
+  return proof;
+}
+
+// The contents have a fixed size within one page, so a signal cannot tear the write.
+void WitnessProofFile::SaveProof(const WitnessProof& proof) {
+  if (!file_.is_open() || !ResolvePrefix()) return;
+  const std::string bytes = prefix_ + std::string(reinterpret_cast<const char*>(&proof), sizeof(proof));
+  if (::pwrite(file_.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes)) return;
+  spdlog::warn("{}", MakeErrnoError("cannot write proof file {}", path_.string()).message());
+  ::unlink(path_.c_str());
+  file_ = {};
 }
 
 }  // namespace kaskade

@@ -5,10 +5,13 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <string>
 
+#include "base/file_descriptor.h"
 #include "kaskade/status.h"
 #include "replication/election/disk_trust.h"
 #include "store/disk/disk_store.h"
+#include "witness/witness_proof.h"
 
 namespace kaskade {
 
@@ -38,6 +41,27 @@ class ProofFile final : public ProofMemory {
   std::shared_ptr<Sequence> mapped_sequence_;
   ino_t mapped_inode_ = 0;
   bool has_logged_failure_ = false;
+};
+
+// Keeps a WitnessProof in the file `proof_path`.witness, which stays after a graceful stop. It counts under the same
+// conditions of boot and owner, and only beside the same inode of the witness file: a copy shows that the operator has
+// restored the directory, even if no epoch has changed since. Without a proof the witness takes a new nonce.
+class WitnessProofFile final : public WitnessProofMemory {
+ public:
+  WitnessProofFile(const std::filesystem::path& proof_path, std::filesystem::path witness_path)
+      : path_(proof_path.string() + ".witness"), witness_path_(std::move(witness_path)) {}
+
+  std::optional<WitnessProof> TakeProof() override;
+  void SaveProof(const WitnessProof& proof) override;
+
+ private:
+  // Sets `prefix_` if it is empty. Returns false while the witness has not created its file.
+  bool ResolvePrefix();
+
+  const std::filesystem::path path_;
+  const std::filesystem::path witness_path_;
+  std::string prefix_;   // The kernel's boot ID, and the inode number of `witness_path_`.
+  FileDescriptor file_;  // Created by TakeProof, so that no other process writes it.
 };
 
 }  // namespace kaskade

@@ -156,6 +156,7 @@ class MonitorTestCluster {
   Duration append_delay = kStoreDelay;
   Duration probe_delay = kStoreDelay;
   bool loses_append_replies = false;
+  bool fails_reads = false;
   bool is_store_hung = false;  // Reads and probes never finish.
   Status probe_status;
   std::map<GroupId, Term> ballots;  // Terms that their owners report as won.
@@ -237,6 +238,8 @@ class MonitorTestCluster {
 
     void Read(Epoch known_epoch, ReadCallback done) override {
       if (cluster_.is_store_hung) return;
+      if (cluster_.fails_reads)
+        return Schedule(kStoreDelay, [done](Monitor&) { done(Status(StatusCode::kUnavailable, "timeout")); });
       Schedule(kStoreDelay, [&store = cluster_.store, known_epoch, done](Monitor&) {
         EpochRange range{.head = store.head};
         for (auto record = store.records.upper_bound(known_epoch); record != store.records.end(); ++record) {

@@ -13,6 +13,7 @@
 #include "support/replication/volatile_proof_memory.h"
 #include "support/store/memory_witness_storage.h"
 #include "support/wire/message_generator.h"
+#include "support/witness/volatile_witness_proof.h"
 
 namespace kaskade {
 
@@ -75,7 +76,8 @@ class FuzzedCluster {
     PeerId self;
     MemoryStore store;
     MemoryWitnessStorage witness_storage;
-    WitnessService witness{/*process_nonce=*/1, witness_storage, *this};
+    VolatileWitnessProof witness_proof;
+    WitnessService witness{/*process_nonce=*/1, witness_storage, witness_proof, *this};
     std::vector<Datagram> datagrams;
     std::unique_ptr<Node> node;
   };

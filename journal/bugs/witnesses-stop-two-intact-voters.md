@@ -1,0 +1,34 @@
+# Witnesses stopped groups that had two intact voters
+
+**Found by** an independent model tester that checked recorded histories. Release 0.2.0 served in all three cases, and several tests had been given `rebuild-map`.
+
+| Case | Cause | Fix |
+|---|---|---|
+| Three nodes stop, and two start again | A restarted witness was never certain | It keeps its nonce if its file has reached the state that its last reply showed, which it records in tmpfs |
+| One of three nodes is down, and a machine with another node and a monitor reboots | The monitor quorum needs every named process, since any of them could have formed a certain quorum with the two other nodes | The map names the down witness as absent. A quorum that uses it needs half of the monitors, so the running witness and most monitors now meet every other quorum. |
+| A rack of three is evicted, and one more of six nodes fails | The rack limit kept both witnesses of that rack, so four of six had to answer | If no failure would be tolerated, the limit ignores failed racks. One of their witnesses stays where that raises no majority. |
+
+## A wrong guess in the first case
+
+The file's state seemed to be enough. But `test_restore_beside_stale_monitor.py` runs a node on another machine, restores its directory, and starts it on the former machine, whose proof then matched. And a restore without any epoch
+in between ended the need for an override, which is what marks displaced writes as `forked`. So a proof also names the inode of the witness file. A snapshot of the block device keeps that: together with the former
+machine's tmpfs it is a machine restored with its memory, which the fault model excludes. Mount IDs would show it, but change with each start in a container.
+
+## Options for the second case
+
+| Option | Result |
+|---|---|
+| A majority of the witnesses and of the monitors | Forks: the third monitor may have used the two other nodes (mutant `absent_witness_needs_no_monitors`) |
+| Never count a down witness as certain | Safe, but undoes the first fix if the nodes stop one after another |
+| Let any process of a monitor index vote for the return quorum | Forks, if it restarts between the witnesses' replies and its own (mutant `count_monitor_that_ended_later`). Its predecessor must have ended before the phase. |
+
+**Cost.** A witness that was disconnected or down for 30 s, returns, and is needed for the majority before the next epoch, now also needs half of the named monitors to run. One write to tmpfs for each reply of a witness.
+
+## What no system can fix
+
+After a reboot of all three machines, two nodes cannot continue alone. Let nodes 1 and 2 certify an epoch while node 0 is down. Then etcd and node 1 return to a snapshot from a graceful stop before it, and nodes 0 and 1 start.
+Every running process and disk is as it would be after that stop. `witness_model nodes=3 rollback_nodes=1 mutant=shrink_restart_quorum` prints that fork. It stays a [known issue](../../README.md#known-issues).
+
+So these tests keep their override: those that roll a disk back or cut the power of both returning nodes, and the two tests of `declare-lost` that destroy two of three witnesses.
+
+**Tests.** `test_restart_of_two_of_three_nodes.py`, `test_witnesses_beside_down_rack.py`, `ReturnedWitnessTest`, `AcceptorTest.ProcessResumesOnlyOnAFileThatHasReachedItsProof`, and the searches with `absent_nodes` (32 million states).
