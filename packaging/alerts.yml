@@ -82,7 +82,10 @@ groups:
         annotations:
           summary: "{{ $value }} nodes have slow disks."
       - alert: KaskadeDiskNearlyFull
-        expr: 1 - kaskade_store_available_bytes / kaskade_store_capacity_bytes > 0.8
+        # A node of release 0.3.0 reports no garbage.
+        expr: >-
+          1 - (kaskade_store_available_bytes + kaskade_store_garbage_bytes or kaskade_store_available_bytes)
+          / kaskade_store_capacity_bytes > 0.8
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -7,7 +7,9 @@
 **Fix.** From cluster version 4 a primary reports each group's number of results. The monitors split a group only if all results on each voter would then fit half of its free space, or 256 KiB. That holds for `--force` and for automatic splits.
 A child that is not reported yet counts with all results of its ancestor, and those on disk count again, so that consecutive commands need no fresh status.
 
-**Not done.** Dividing the results between the children needs each result's key hash, which changes the results in the store, in snapshots and in catch-up pages. So a node that was down during many splits still copies its old results to every leaf at its start.
+Both children also get the group-local records, and 6 MB of those on full disks of 200 MB stopped all deletes after a forced split. The primary reports their size too, and the same check counts it.
+
+**Not done.** Dividing the results between the children, [for these reasons](start-after-splits-multiplies-results.md). Group-local records that were written after the group's last count are not seen.
 
 **Cost.** A split of nearly full disks waits up to about 2 minutes after a burst of writes. A few bytes for each group in a report.
 

@@ -14,6 +14,7 @@ constexpr Duration kStepInterval = 10ms;
 constexpr size_t kSeekCost = 16;  // In keys.
 
 constexpr Duration kIdleInterval = 500ms;
+constexpr uint64_t kResultBytes = 40;
 constexpr uint64_t kRecordOverheadBytes = 100;  // In the journal and the index.
 constexpr uint64_t kIndexedKeyCount = 3;        // The index has each key this often.
 
@@ -60,7 +61,10 @@ void StorageReporter::SendReport(const std::vector<PeerId>& monitors) const {
     if (data_service_.FindAppliedIndex(group)) report.groups.push_back(count.usage);
   }
   if (map_.HasVersion(ClusterVersion::kServersAfter030)) {
-    for (GroupUsage& usage : report.groups) usage.result_count = uint64_t{data_service_.CountResults(usage.group)};
+    for (GroupUsage& usage : report.groups) {
+      usage.fork_bytes =
+          kResultBytes * data_service_.CountResults(usage.group) + counts_.at(usage.group).group_local_bytes;
+    }
     report.garbage_bytes = store_.GetStatistics().garbage_bytes;
   }
   for (const PeerId monitor : monitors) {
@@ -110,6 +114,10 @@ size_t StorageReporter::ContinueScan(size_t key_limit, bool may_wait) {
   for (const ObjectRecord& record : page.records) {
     usage.bytes += record.size + record.key.size() + record.metadata.size() + kRecordOverheadBytes;
     ++usage.object_count;
+    if (IsGroupLocalKey(record.key)) {
+      scan_->count.group_local_bytes +=
+          kIndexedKeyCount * (record.key.size() + record.metadata.size()) + kRecordOverheadBytes;
+    }
     const uint64_t hash = GetKeyHash(record.key);
     scan_->run_length = std::exchange(scan_->run_hash, hash) == hash ? scan_->run_length + 1 : 1;
     usage.largest_hash_object_count = std::max(usage.largest_hash_object_count, scan_->run_length);

@@ -27,6 +27,7 @@ class StorageReporter {
     GroupUsage usage;
     LogIndex applied_index = 0;  // When the scan began.
     TimePoint time;
+    uint64_t group_local_bytes = 0;
   };
 
   struct Scan {

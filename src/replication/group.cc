@@ -46,6 +46,7 @@ void Group::Retire() {
   EndRole();
   for (const HeldRequest& held : std::exchange(held_requests_, {}))
     std::visit([&](const auto& request) { Refuse(held.client, request, ReplyCode::kNotServing); }, held.request);
+  replica_.log.TrimResultsForFork(replica_.context.map.groups.ListLeaves(replica_.group).size());
 }
 
 void Group::HandleRow(const GroupRow& row) {
@@ -225,6 +226,7 @@ void Group::CheckFormerCopy() {
 void Group::Sweep() {
   CheckFormerCopy();
   replica_.log.ExpireResults();
+  replica_.log.LimitDeferredTombstones();
   fence_.Sweep(replica_);
   copy_verifier_.Sweep();
   AnnouncePayloadFloor(replica_);

@@ -116,6 +116,7 @@ struct NodeContext {
   Network& network;
   GroupHost& host;
   DataCounters counters;
+  uint64_t tombstone_bytes = 0;  // What all tombstones that were applied since the boot take in the index.
   size_t running_catch_ups = 0;
   size_t pending_reads = 0;           // Prefetches and payload reads that requests have started in the store.
   Epoch snapshot_epoch = 0;           // The node has seen every map from this one on, and none skips epochs.

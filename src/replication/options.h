@@ -41,7 +41,8 @@ struct GroupOptions {
   Duration full_voter_timeout = 30s;
   // A full store evicts only payloads of over this many times their record's size, since the index repeats the record.
   size_t min_eviction_ratio = 3;
-  Duration blob_expiry = 300s;  // After this time a complete blob that no write used is released.
+  Duration damaged_file_retention = 24h;  // From the boot. See DamagedFileExpiry.
+  Duration blob_expiry = 300s;            // After this time a complete blob that no write used is released.
   // An incomplete blob is deleted this long after its client has closed a connection, unless that client sends again.
   Duration abandoned_blob_timeout = 5s;
 

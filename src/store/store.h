@@ -146,6 +146,9 @@ class Store {
   // Frees those that it has released so far. A start finds the ones that were not yet removed again.
   virtual void DropUnclaimedBlobs(GroupId /*group*/) {}
 
+  // Deletes, in the background, the files and blobs that a salvage has set aside.
+  virtual void RemoveDamagedFiles() {}
+
   // Replaces the group's snapshot and drops its whole tail, unless GroupSnapshot::KeepsTailOf. The records stay.
   virtual void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) = 0;
 

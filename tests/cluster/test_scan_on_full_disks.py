@@ -1,4 +1,4 @@
-"""A scan of the feed defers the purge of tombstones, which may fill the disks meanwhile."""
+"""A scan of the feed defers the purge of tombstones, but not until they fill the disks."""
 
 import concurrent.futures
 import subprocess
@@ -7,11 +7,11 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
-from cluster.full_stores import delete_objects, wait_for_promise
+from cluster.full_stores import delete_objects
 from cluster.harness import wait_until
 from cluster.index_servers import put_keys
 from cluster.processes import kill_child
-from cluster.status_codes import NO_SPACE, OK
+from cluster.status_codes import OK, UNAVAILABLE
 
 KEY_SIZE = 1000
 KEPT_KEYS = make_keys(4000, KEY_SIZE, b"kept")
@@ -24,7 +24,7 @@ def read_slowly(stream):
 
 
 @pytest.mark.long
-def test_deletes_succeed_during_a_scan_and_space_returns_after_it(start_cluster):
+def test_slow_scan_fails_instead_of_the_puts(start_cluster):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=24_000_000)
     put_keys(cluster, KEPT_KEYS)
     with BulkClient(cluster) as client, concurrent.futures.ThreadPoolExecutor(1) as pool:
@@ -37,13 +37,17 @@ def test_deletes_succeed_during_a_scan_and_space_returns_after_it(start_cluster)
                 delete_objects(client, results[OK])
             return set(results)
 
-        command = cluster.start_command("changes", stdout=subprocess.PIPE)
+        command = cluster.start_command("changes", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         try:
             assert command.stdout.read(1)
             pool.submit(read_slowly, command.stdout)
-            wait_until(lambda: NO_SPACE in put_and_delete_keys(), "the tombstones fill the disks")
+            # Their tombstones would take 90 MB.
+            for _ in range(100):
+                assert put_and_delete_keys() == {OK}
+            wait_until(lambda: put_and_delete_keys() != {OK} or command.poll() is not None, "the scan ends")
+            assert command.poll() == UNAVAILABLE
+            assert b"group 0 has purged its tombstones" in command.stderr.read()
             delete_objects(client, KEPT_KEYS[:100])
             assert client.get_object(KEPT_KEYS[-1]) == b"value"
         finally:
             kill_child(command)
-        wait_for_promise(lambda: put_and_delete_keys() == {OK}, "the tombstones of an ended scan keep the disks full")

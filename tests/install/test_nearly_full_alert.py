@@ -8,7 +8,6 @@ from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.deployment import Deployment
 from cluster.full_stores import wait_for_promise
 from cluster.harness import REPOSITORY, wait_until
-from cluster.known_issues import mark_known_issue, parametrize_trigger
 from cluster.status_codes import OK
 from install.test_monitoring import evaluate_rules
 
@@ -22,7 +21,7 @@ def is_alert_firing(deployment):
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("the alert counts garbage that the store could reclaim"))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_alert_ends_after_deletes(has_trigger):
     """The control stores the same bytes in blobs, whose files are deleted."""
     payload = os.urandom(100_000 if has_trigger else 2_000_000)

@@ -40,6 +40,7 @@ class MemoryStore : public Store {
   void RunBackgroundWork();
   void DropIncompleteBlobs();
 
+  bool has_damaged_files() const { return has_damaged_files_; }
   void SetBacklogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
   void SetScrubbedIndex(LogIndex index) { scrubbed_index_ = index; }
   void SetSpaceState(SpaceState state) { space_state_ = state; }
@@ -69,6 +70,7 @@ class MemoryStore : public Store {
   void RaiseBootCount() override { durable_image_.identity.boot_count = ++image_.identity.boot_count; }
   std::vector<StoredGroup> TakeRecoveredGroups() override { return std::exchange(recovered_groups_, {}); }
 
+  void RemoveDamagedFiles() override { has_damaged_files_ = false; }
   void AppendEntry(GroupId group, const LogEntry& entry) override;
   void ApplyTailEntry(GroupId group, const LogEntry& entry, bool keeps_blob) override;
   void InstallObject(GroupId group, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override;
@@ -176,6 +178,7 @@ class MemoryStore : public Store {
   std::set<uint64_t> loaded_key_hashes_;
 
   bool is_backlogged_ = false;
+  bool has_damaged_files_ = true;
   LogIndex scrubbed_index_ = 0;
   SpaceState space_state_ = SpaceState::kNormal;
   std::optional<uint64_t> capacity_bytes_;

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.processes import read_peak_memory_bytes
 from cluster.status_codes import OK
 from promises.faults import apply_faults
@@ -15,12 +15,11 @@ WRITE_COUNT = 150_000
 SPLIT_COUNT = 8
 RESULT_EXPIRY_S = 125
 MAX_MEMORY_BYTES = 1000 << 20
-REASON = "each child of a split gets a copy of all request results of its parent, expired ones included"
 
 
 @pytest.mark.long
 @pytest.mark.cores(2)
-@parametrize_trigger(mark_known_issue(REASON, is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_start_after_splits_takes_bounded_memory(start_cluster, has_trigger):
     """The control starts the node before the splits."""
     cluster = start_cluster(nodes=3, groups=1)

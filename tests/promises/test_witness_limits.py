@@ -30,7 +30,7 @@ def restart_site(deployment, fault):
 @pytest.mark.parametrize("takes_reserve", [False, True])
 @pytest.mark.parametrize("release", ["new", pytest.param("upgraded", marks=requires_release)])
 def test_site_restart_on_file_systems_that_another_program_has_filled(release, takes_reserve):
-    """With `takes_reserve`, that program also takes the space that the nodes release, so deletes may wait."""
+    """With `takes_reserve`, that program also takes the space that the nodes release."""
     with FaultDeployment() as deployment, contextlib.ExitStack() as stack:
         directories = [deployment.directory / f"data-{node}" for node in range(3)]
         for directory in directories:
@@ -39,9 +39,9 @@ def test_site_restart_on_file_systems_that_another_program_has_filled(release, t
             deployment.binaries = dict.fromkeys([*MONITORS, "node-0", "node-1", "node-2"], BINARIES["old"])
         deployment.start_cluster(3)
         deployment.put_object("key", b"value")
-        # A new store allocates the space for deletes shortly after its first write.
-        reserves = [directory / "reserve" for directory in directories]
-        wait_until(lambda: all(path.exists() and path.stat().st_size for path in reserves), "the reserve files")
+        if release == "upgraded":  # That release allocates the space for deletes after its first write.
+            reserves = [directory / "reserve" for directory in directories]
+            wait_until(lambda: all(path.exists() and path.stat().st_size for path in reserves), "the reserve files")
         for directory in directories:
             fill_file_system(directory)
         deployment.binaries = {}
@@ -54,12 +54,9 @@ def test_site_restart_on_file_systems_that_another_program_has_filled(release, t
         wait_until(lambda: not deployment.run("throttle", "1GB", check=False).returncode, "an epoch", timeout_s=20)
         restart_site(deployment, "stop")
         assert deployment.run("get", "key", "-", "--timeout-s", 20).stdout == b"value"
-        if not takes_reserve:
-            deployment.run("rm", "key")
+        deployment.run("rm", "key")
         for directory in directories:
             (directory / "filler").unlink()
-        if takes_reserve:
-            deployment.run("rm", "key")
         wait_until(lambda: deployment.get_status()["cluster_version"] >= 2, "the cluster has witnesses", timeout_s=40)
 
 

@@ -13,6 +13,7 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kMaxPageRequestCount = 16;
+constexpr uint32_t kMaxRestartCount = 5;
 constexpr Duration kMinPollInterval = 50ms;
 constexpr Duration kPollTimePerNode = 200us;
 // How long a stream that skips existing objects waits for the replies to its first poll.
@@ -95,6 +96,12 @@ bool ChangeOperation::HandleDisconnect(NodeId node) {
 void ChangeOperation::Advance() {
   if (phase_ == Phase::kIdle) return;
   if (phase_ == Phase::kPreparing) {
+    if (const std::optional<GroupId> group = std::exchange(state_->outrun_group, std::nullopt)) {
+      return Finish(MakeError(StatusCode::kUnavailable,
+                              "group {} has purged its tombstones during {} scans in a row, since its disks are nearly "
+                              "full or the consumer is too slow",
+                              *group, kMaxRestartCount));
+    }
     if (MayMapBeBehindCursor()) return RefreshMapIfStuck(TimePoint::min());
     if (Status status = PrepareRound(); !status.ok()) return Finish(status);
     phase_ = Phase::kReading;
@@ -304,6 +311,7 @@ bool ChangeOperation::HandlePage(const FeedPage& page) {
   ChangeCursor::Group& cursor = GetCursor(page.group);
   const Epoch lineage = cursor.feed.lineage;
   const auto previous_count = static_cast<ptrdiff_t>(changes_.size());
+  const bool was_rescanning = cursor.is_rescanning;
   const bool has_changed = state_->cursor.HandlePage(cursor, page, changes_);
   if (!has_changed) return false;
   const auto is_object = [](const Change& change) {
@@ -311,6 +319,11 @@ bool ChangeOperation::HandlePage(const FeedPage& page) {
   };
   const std::ranges::subrange new_changes(changes_.begin() + previous_count, changes_.end());
   if (!std::ranges::all_of(new_changes, is_object)) group.skipped_position = {};
+  if (!cursor.is_rescanning) group.restart_count = 0;
+  if (was_rescanning && std::ranges::count(new_changes, Change::Kind::kRescan, &Change::kind) != 0 &&
+      ++group.restart_count % kMaxRestartCount == 0) {
+    state_->outrun_group = page.group;
+  }
   if (group.skipped_position.index != 0) {
     const auto is_skipped = [&](const Change& change) { return change.object.version <= group.skipped_position; };
     changes_.erase(std::ranges::remove_if(new_changes, is_skipped).begin(), changes_.end());

@@ -35,6 +35,7 @@ struct ChangeStreamState {
     bool is_queued = false;      // It is in a queue, or a request for its page is running or has just failed.
     NodeId page_node = kNoNode;  // Of the latest reply to a request, if that has advanced the cursor.
     uint32_t failure_count = 0;
+    uint32_t restart_count = 0;  // Of the running rescan.
   };
 
   struct Node {
@@ -48,6 +49,7 @@ struct ChangeStreamState {
   bool is_starting = false;     // It skips existing objects, and awaits the replies to its first poll.
   bool may_lack_starts = true;  // Some groups of `cursor` may have `skips_existing` and no `source`.
   std::weak_ptr<ChangeOperation> operation;
+  std::optional<GroupId> outrun_group;  // Its rescan starts again and again, so the next read fails.
   uint64_t round = 0;
   boost::unordered_flat_map<GroupId, Group> groups;
   std::vector<Node> nodes;

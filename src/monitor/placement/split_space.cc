@@ -7,38 +7,37 @@
 namespace kaskade {
 namespace {
 
-constexpr double kBytesPerResult = 40;
 constexpr double kMinSpareBytes = 256 << 10;  // The maintenance reserve of a full store holds these.
 
 }  // namespace
 
 // Until a child is reported, it has all results of its nearest reported ancestor.
-double SplitSpace::EstimateResultBytes(GroupId group) const {
+double SplitSpace::EstimateForkBytes(GroupId group) const {
   const GroupTree tree = map_.groups.GetTree();
   while (reports_.FindUsage(group) == nullptr && !tree.IsRoot(group)) group = tree.GetParent(group);
   const GroupUsage* usage = reports_.FindUsage(group);
-  return usage != nullptr && usage->result_count ? kBytesPerResult * static_cast<double>(*usage->result_count) : 0;
+  return usage != nullptr && usage->fork_bytes ? static_cast<double>(*usage->fork_bytes) : 0;
 }
 
 Status SplitSpace::ReserveSpace(GroupId group) {
-  if (result_bytes_.empty()) {
-    result_bytes_.resize(map_.nodes.size());
+  if (fork_bytes_.empty()) {
+    fork_bytes_.resize(map_.nodes.size());
     for (const GroupId leaf : map_.groups.GetIds()) {
-      for (const Member voter : map_.groups[leaf].voters) result_bytes_[voter.node] += EstimateResultBytes(leaf);
+      for (const Member voter : map_.groups[leaf].voters) fork_bytes_[voter.node] += EstimateForkBytes(leaf);
     }
   }
-  const double bytes = EstimateResultBytes(group);
+  const double bytes = EstimateForkBytes(group);
   for (const Member voter : map_.groups[group].voters) {
     const NodeStatus* status = reports_.FindStatus(voter.node);
     if (status == nullptr ||
-        result_bytes_[voter.node] + bytes <= std::max(static_cast<double>(status->available_bytes) / 2, kMinSpareBytes))
+        fork_bytes_[voter.node] + bytes <= std::max(static_cast<double>(status->available_bytes) / 2, kMinSpareBytes))
       continue;
     return MakeError(StatusCode::kNoSpace,
-                     "node {} lacks the space to copy the results of recent writes to the children of group {}; they "
-                     "expire about 2 minutes after the writes",
+                     "node {} lacks the space to copy the results of recent writes and the group-local records to the "
+                     "children of group {}; results expire about 2 minutes after the writes",
                      voter.node, group);
   }
-  for (const Member voter : map_.groups[group].voters) result_bytes_[voter.node] += bytes;
+  for (const Member voter : map_.groups[group].voters) fork_bytes_[voter.node] += bytes;
   return {};
 }
 

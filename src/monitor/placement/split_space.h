@@ -1,6 +1,7 @@
 #pragma once
 
-// Rule Y1: each child of a split gets a copy of its parent's request results, and a fork needs no credit.
+// Rule Y1: each child of a split gets a copy of its parent's request results and group-local records, and a fork needs
+// no credit.
 
 #include <vector>
 
@@ -10,21 +11,21 @@
 
 namespace kaskade {
 
-// Admits the splits of one epoch. It counts all results on a node as yet to be written, since the node's latest status
+// Admits the splits of one epoch. It counts all those on a node as yet to be written, since the node's latest status
 // may predate earlier splits.
 class SplitSpace {
  public:
   SplitSpace(const ClusterMap& map, const ReportTable& reports) : map_(map), reports_(reports) {}
 
-  // Fails with kNoSpace if the results of the children of `group` may not fit on one of its voters.
+  // Fails with kNoSpace if the copies of the children of `group` may not fit on one of its voters.
   Status ReserveSpace(GroupId group);
 
  private:
-  double EstimateResultBytes(GroupId group) const;
+  double EstimateForkBytes(GroupId group) const;
 
   const ClusterMap& map_;
   const ReportTable& reports_;
-  std::vector<double> result_bytes_;  // By node, from the first call on.
+  std::vector<double> fork_bytes_;  // By node, from the first call on.
 };
 
 }  // namespace kaskade

@@ -11,7 +11,7 @@ TEST(SplitSpaceTest, ForcedSplitsEndAtHalfOfTheFreeSpaceUntilTheResultsExpire) {
   MonitorTestCluster cluster(3, 3, 1);
   // The root has 1 MB of results, and no child is reported.
   cluster.count_group = [](GroupId group) {
-    return group == 0 ? std::optional(GroupUsage{.group = 0, .result_count = uint64_t{25'000}}) : std::nullopt;
+    return group == 0 ? std::optional(GroupUsage{.group = 0, .fork_bytes = uint64_t{1'000'000}}) : std::nullopt;
   };
   cluster.StartAll();
   for (ScriptedNode& node : cluster.nodes) node.status.available_bytes = 1'000'000'000;
@@ -25,7 +25,7 @@ TEST(SplitSpaceTest, ForcedSplitsEndAtHalfOfTheFreeSpaceUntilTheResultsExpire) {
   EXPECT_EQ(split_all(), StatusCode::kOk);
   EXPECT_EQ(split_all(), StatusCode::kNoSpace);
   EXPECT_EQ(cluster.map.groups.GetCount(), 4);
-  cluster.count_group = [](GroupId group) { return GroupUsage{.group = group, .result_count = uint64_t{1}}; };
+  cluster.count_group = [](GroupId group) { return GroupUsage{.group = group, .fork_bytes = uint64_t{40}}; };
   cluster.RunFor(10s);
   EXPECT_EQ(split_all(), StatusCode::kOk);
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/instrumentation.h"
+#include "node/data/damaged_file_expiry.h"
 #include "node/data/early_messages.h"
 #include "node/data/lost_groups.h"
 #include "node/data/message_origin.h"
@@ -84,7 +85,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     context_.quarantine.Load(recovered_groups);
     FinishInterruptedForks(map.groups, store, recovered_groups);
     MarkUncertainBackfills(store, recovered_groups);
-    ForkStoredGroups(map.groups, store, recovered_groups);
+    ForkStoredGroups(context_, recovered_groups);
     MarkLostGroups(map, self.node, store, recovered_groups);
     // A group that this node leads starts its peering in its constructor, which reads `disk_trust`.
     const std::vector<GroupId> boot_groups = ListBootGroups(map, self.node, recovered_groups);
@@ -466,7 +467,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     }
     if (unmapped_groups_.empty()) return;
     control_plane_.RecordEpoch(context_.map.epoch);
-    ForkStoredGroups(rows, context_.store, unmapped_groups_);
+    ForkStoredGroups(context_, unmapped_groups_);
     LoadMappedGroups();
   }
 
@@ -549,6 +550,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     feed_poll_server_.Sweep();
     groups_.StartSweep();
     evictor_.Sweep();
+    if (std::ranges::none_of(unmapped_groups_, IsPlacementGroup, &StoredGroup::group)) damaged_file_expiry_.Sweep();
     // The handlers refuse or drop them.
     for (ReceivedMessage& early : early_messages_.TakeExpired()) {
       if (!context_.map.groups.Contains(*FindAddressedGroup(early.message))) RunHandler(early.sender, early.message);
@@ -683,6 +685,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
   PayloadVerifier verifier_{context_, groups_, recovery_pacer_};
   PayloadServer payload_server_{context_, groups_, recovery_pacer_};
   PayloadEvictor evictor_{context_, groups_};
+  DamagedFileExpiry damaged_file_expiry_{context_, groups_};
   EvictionServer eviction_server_{context_, groups_, evictor_};
   QuarantineServer quarantine_server_{context_, groups_};
   CreditGrantor credit_grantor_{context_.store, context_.network, context_.incarnation};

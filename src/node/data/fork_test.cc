@@ -52,6 +52,27 @@ TEST(ForkTest, RetryInTheChildGetsTheResultOfTheInterruptedWrite) {
   EXPECT_FALSE(HasRecord(cluster.GetStore(0), 1, request.key));
 }
 
+TEST(ForkTest, NodeThatMissedSplitsGivesItsLeavesNoMoreResultsThanTwoChildren) {
+  for (const bool restarts : {false, true}) {
+    ScriptedCluster cluster({.max_results = 40});
+    for (int count = 0; count < 40; ++count) Put(cluster, "key", "value");
+    cluster.RunFor(2s);
+    Put(cluster, "key", "value");
+    restarts ? cluster.Crash(2) : cluster.HoldMaps(2);
+    cluster.Isolate(2);
+    cluster.CommitEpoch([](ClusterMap& map) {
+      map.settings.SetVersion(ClusterVersion::kUpgradedClients);
+      for (GroupId group = 0; group < 7; ++group) map.SplitGroup(group);
+    });
+    restarts ? cluster.Restart(2) : cluster.ReleaseMaps(2);
+    for (GroupId leaf = 7; leaf < 15; ++leaf) {
+      const GroupSnapshot& snapshot = cluster.GetStore(2).GetImage().groups.at(leaf).snapshot;
+      EXPECT_EQ(snapshot.results.size(), 10) << restarts;
+      EXPECT_NE(snapshot.result_horizon_unix_us, 0);
+    }
+  }
+}
+
 TEST(ForkTest, ReadOfAKeyOfAnotherGroupIsInvalid) {
   ScriptedCluster cluster;
   cluster.SplitGroup(0);

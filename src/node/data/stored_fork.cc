@@ -7,6 +7,7 @@
 
 #include "base/instrumentation.h"
 #include "kaskade/batch.h"
+#include "replication/log/log.h"
 #include "store/fork.h"
 #include "store/group_mark.h"
 #include "store/unproven_versions.h"
@@ -40,6 +41,18 @@ void ForkToLeaves(const LeafTable& rows, Store& store, GroupId group) {
   }
 }
 
+void TrimStoredResults(NodeContext& context, StoredGroup& stored) {
+  GroupLog log(context, {stored.group, stored.snapshot});
+  const size_t result_count = log.results().results().size();
+  log.TrimResultsForFork(context.map.groups.ListLeaves(stored.group).size());
+  if (log.results().results().size() == result_count) return;
+  stored.snapshot.result_horizon_unix_us = log.results().horizon_unix_us();
+  std::erase_if(stored.snapshot.results, [index = log.results().GetTrimmedIndex()](const RequestResult& result) {
+    return result.position.index <= index;
+  });
+  stored.snapshot.results.shrink_to_fit();
+}
+
 }  // namespace
 
 std::vector<GroupId> ForkStoredGroup(const LeafTable& rows, Store& store, GroupId group) {
@@ -49,14 +62,16 @@ std::vector<GroupId> ForkStoredGroup(const LeafTable& rows, Store& store, GroupI
   return leaves;
 }
 
-void ForkStoredGroups(const LeafTable& rows, Store& store, std::vector<StoredGroup>& groups) {
+void ForkStoredGroups(NodeContext& context, std::vector<StoredGroup>& groups) {
+  const LeafTable& rows = context.map.groups;
   for (StoredGroup& stored : std::exchange(groups, {})) {
     if (!rows.IsRetired(stored.group) || KASKADE_PLANTED_BUG("boot_skips_fork")) {
       groups.push_back(std::move(stored));
       continue;
     }
     KASKADE_COVER("fork: a group that is not loaded");
-    for (const GroupId leaf : ForkStoredGroup(rows, store, stored.group)) {
+    TrimStoredResults(context, stored);
+    for (const GroupId leaf : ForkStoredGroup(rows, context.store, stored.group)) {
       StoredGroup& child = groups.emplace_back(stored);
       child.group = leaf;
       for (LogEntry& entry : child.tail) RestrictEntry(entry, rows.GetTree().GetRange(leaf));

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "map/cluster_map.h"
+#include "replication/node_context.h"
 #include "store/store.h"
 
 namespace kaskade {
@@ -13,7 +14,7 @@ namespace kaskade {
 std::vector<GroupId> ForkStoredGroup(const LeafTable& rows, Store& store, GroupId group);
 
 // Does that for each of `groups` that is retired, and replaces it in `groups` too.
-void ForkStoredGroups(const LeafTable& rows, Store& store, std::vector<StoredGroup>& groups);
+void ForkStoredGroups(NodeContext& context, std::vector<StoredGroup>& groups);
 
 // For the boot. Gives `groups` the marks and unproven versions that a crash or a salvage has left with their ancestors.
 void FinishInterruptedForks(const LeafTable& rows, Store& store, const std::vector<StoredGroup>& groups);

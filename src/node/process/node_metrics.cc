@@ -11,6 +11,8 @@ void WriteStoreMetrics(const Store& store, MetricsWriter& writer) {
   const StoreStatistics statistics = store.GetStatistics();
   writer.AddGauge("kaskade_store_used_bytes", "Disk space in use.", static_cast<double>(statistics.used_bytes));
   writer.AddGauge("kaskade_store_available_bytes", "Disk space left.", static_cast<double>(statistics.available_bytes));
+  writer.AddGauge("kaskade_store_garbage_bytes", "Part of the used space that the store frees when it needs it.",
+                  static_cast<double>(statistics.garbage_bytes));
   writer.AddGauge("kaskade_store_capacity_bytes", "Size of the file system, or the lower --capacity-bytes.",
                   static_cast<double>(statistics.capacity_bytes));
   writer.AddGauge("kaskade_store_full", "1 if the store admits no new payloads.",

@@ -98,7 +98,7 @@ void FeedPageServer::DeferPurge(const FeedPage& page) {
   if (KASKADE_PLANTED_BUG("feed_scan_defers_no_purge")) return;
   PurgeDeferral& deferral = groups_.Find(page.group)->replica().log.purge_deferral;
   if (page.after_index != 0) return deferral.ContinueScan(context_.clock.now);
-  deferral.StartScan(context_.clock.now, page.applied.index);
+  deferral.StartScan(context_.clock.now, page.applied.index, context_.tombstone_bytes);
 }
 
 void FeedPageServer::ScanRecords(Job& job, size_t limit, FeedPage& page) {

@@ -210,6 +210,24 @@ TEST_P(FeedPurgeTest, ScanDefersPurgesPastItsStartUntilItStops) {
   EXPECT_GT(WriteAndReadHorizon(2s), first_page.applied.index);
 }
 
+TEST_P(FeedPurgeTest, ScanOnANearlyFullStoreDefersOnlyHalfAReserveOfTombstones) {
+  constexpr uint64_t kReserveBytes = 100'000;
+  cluster_.GetStore(GetParam()).LimitFreeBytes(3 * kReserveBytes, kReserveBytes);
+  WriteAndReadHorizon(2s);
+  const FeedPage first_page = ReadPages(GetParam(), {}, 1).at(0);
+  const auto delete_keys_and_read_horizon = [&] {
+    const std::string key(1000, 'k');
+    for (int count = 0; count < 10; ++count) {
+      Put(cluster_, key, "");
+      EXPECT_EQ(cluster_.Write(0, cluster_.MakeDelete(key)).result, StatusCode::kOk);
+    }
+    EXPECT_TRUE(ReadPages(GetParam(), {.after_index = first_page.through_index}, 1).at(0).is_truncated);
+    return WriteAndReadHorizon(2s);
+  };
+  EXPECT_LE(delete_keys_and_read_horizon(), first_page.applied.index);
+  EXPECT_GT(delete_keys_and_read_horizon(), first_page.applied.index);
+}
+
 TEST_P(FeedPurgeTest, EndlessScansDeferPurgesForALimitedTime) {
   WriteAndReadHorizon(2s);
   const LogIndex start_index = ReadPages(GetParam(), {}, 1).at(0).applied.index;

@@ -228,6 +228,7 @@ void GroupLog::CommitThrough(LogIndex index) {
     entry.VisitChanges([this](const ObjectRecord& record) {
       const auto found = uncommitted_keys_.find(record.key);
       if (found->second == commit_index_) uncommitted_keys_.erase(found);
+      if (record.kind == EntryKind::kDelete) CountTombstone(record);
     });
     const size_t size = EstimateSize(entry);
     uncommitted_bytes_ -= size;
@@ -235,7 +236,21 @@ void GroupLog::CommitThrough(LogIndex index) {
   }
   // The slack of an eighth makes one store mutation cover many results.
   const size_t max_results = GetMaxResultCount();
-  if (results_.results().size() > max_results + max_results / 8) TrimResults(0);
+  if (results_.results().size() > max_results + max_results / 8) TrimResults(0, max_results);
+}
+
+void GroupLog::CountTombstone(const ObjectRecord& record) {
+  constexpr uint64_t kIndexOverheadBytes = 100;
+  constexpr uint64_t kKeyCopyCount = 3;
+  context_.tombstone_bytes += kIndexOverheadBytes + kKeyCopyCount * record.key.size();
+  LimitDeferredTombstones();
+}
+
+void GroupLog::LimitDeferredTombstones() {
+  const uint64_t deferred_bytes = purge_deferral.CountDeferredBytes(context_.clock.now, context_.tombstone_bytes);
+  const Store& store = context_.store;
+  if (deferred_bytes == 0 || store.HasCredit(SpaceUse::kRetention)) return;
+  if (deferred_bytes > store.GetStatistics().reserve_bytes / 2) purge_deferral.Cancel();
 }
 
 void GroupLog::InstallSnapshot(const GroupSnapshot& snapshot) {
@@ -297,8 +312,14 @@ void GroupLog::ExpireResults() {
   const uint64_t now_us = context_.clock.unix_us;
   if (results_.results().empty()) return;
   if (results_.results().front().issued_unix_us + retention_us + retention_us / 8 < now_us) {
-    TrimResults(now_us - retention_us);
+    TrimResults(now_us - retention_us, GetMaxResultCount());
   }
+}
+
+void GroupLog::TrimResultsForFork(size_t leaf_count) {
+  ExpireResults();
+  const size_t count = std::max(results_.results().size(), context_.options.max_results);
+  TrimResults(0, count * 2 / leaf_count);
 }
 
 void GroupLog::Synchronize() {
@@ -378,10 +399,10 @@ size_t GroupLog::GetMaxResultCount() const {
                               context_.clock.unix_us);
 }
 
-void GroupLog::TrimResults(uint64_t oldest_unix_us) {
+void GroupLog::TrimResults(uint64_t oldest_unix_us, size_t max_count) {
   std::vector<LogPosition> new_term_ends;
   const bool has_all_results = results_.horizon_unix_us() == 0;
-  if (!results_.Trim(GetMaxResultCount(), oldest_unix_us, new_term_ends)) return;
+  if (!results_.Trim(max_count, oldest_unix_us, new_term_ends)) return;
   KASKADE_COVER("log: expire request results");
   if (has_all_results || !new_term_ends.empty()) {
     const LogPosition first_result = new_term_ends.empty() ? results_.results().front().position : new_term_ends[0];

@@ -99,7 +99,11 @@ class GroupLog {
   // catch-up ends at that index needs them one round trip later.
   void ExtendRetention();
   void RaisePurgeHorizon(LogIndex purge_horizon);
+  // Rule F3: cancels `purge_deferral` once the scans on a store that is short of space may keep half a reserve.
+  void LimitDeferredTombstones();
   void ExpireResults();
+  // Rule Y4: drops the oldest results, so that `leaf_count` leaves inherit no more than two children may.
+  void TrimResultsForFork(size_t leaf_count);
 
   // Has the store sync what was appended, and updates the durable indexes from the syncs that have completed.
   void Synchronize();
@@ -132,7 +136,8 @@ class GroupLog {
   void LoadSnapshot(const GroupSnapshot& snapshot);
   size_t GetMaxRetainedBytes() const;
   size_t GetMaxResultCount() const;
-  void TrimResults(uint64_t oldest_unix_us);
+  void TrimResults(uint64_t oldest_unix_us, size_t max_count);
+  void CountTombstone(const ObjectRecord& record);
 
   NodeContext& context_;
   const GroupId group_;

@@ -15,8 +15,10 @@ class PurgeDeferral {
   static constexpr Duration kMaxDuration = std::chrono::minutes(10);
 
   // Call for a page from index 0 that ends before `applied_index`. A scan that overlaps another shares its limits.
-  void StartScan(TimePoint now, LogIndex applied_index) {
+  // `tombstone_bytes` is NodeContext::tombstone_bytes.
+  void StartScan(TimePoint now, LogIndex applied_index, uint64_t tombstone_bytes) {
     if (now >= expiry_time_) {
+      start_tombstone_bytes_ = tombstone_bytes;
       max_horizon_ = applied_index;
       deadline_ = now + kMaxDuration;
     }
@@ -27,12 +29,20 @@ class PurgeDeferral {
     if (now < expiry_time_) expiry_time_ = std::min(now + kPageTimeout, deadline_);
   }
 
+  // Returns a bound for the tombstones that this deferral keeps, together with all that started later on its node.
+  uint64_t CountDeferredBytes(TimePoint now, uint64_t tombstone_bytes) const {
+    return now < expiry_time_ ? tombstone_bytes - start_tombstone_bytes_ : 0;
+  }
+  // The running scans must start again after the next purge.
+  void Cancel() { expiry_time_ = TimePoint::min(); }
+
   LogIndex LimitHorizon(TimePoint now, LogIndex purge_horizon) const {
     return now < expiry_time_ ? std::min(purge_horizon, max_horizon_) : purge_horizon;
   }
 
  private:
   LogIndex max_horizon_ = 0;
+  uint64_t start_tombstone_bytes_ = 0;
   TimePoint expiry_time_ = TimePoint::min();
   TimePoint deadline_;
 };

@@ -211,6 +211,13 @@ void Replicator::Sweep() {
   const LogIndex retention = needs_purge ? 0 : replica_.options().tombstone_retention;
   const LogIndex purge_limit = ComputePurgeLimit(nullptr);
   GroupLog& log = replica_.log;
+  // Rule F3: the deferral's own limit knows only this store, but the puts are refused for the other two.
+  const auto is_full_voter = [&](const Progress& voter) {
+    return IsLiveVoter(voter) && voter.space != SpaceState::kNormal;
+  };
+  if (IsQuorum(std::ranges::count_if(members_, is_full_voter)) &&
+      replica_.context.store.HasCredit(SpaceUse::kRetention))
+    log.purge_deferral.Cancel();
   if (purge_limit > log.purge_horizon() + retention + retention / 8)
     log.RaisePurgeHorizon(log.purge_deferral.LimitHorizon(replica_.now(), purge_limit - retention));
 }

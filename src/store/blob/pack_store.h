@@ -72,7 +72,7 @@ class PackStore {
   Status Remove(std::span<const BlobKey> keys);
   Status RemoveInstance(GroupInstance instance);
   Status Move(std::span<const BlobKey> keys, GroupInstance instance);
-  // Moves the blobs to kUnknownInstance, where they stay until an operator deletes Layout::damaged.
+  // Moves the blobs to kUnknownInstance, where they stay until Layout::damaged is deleted.
   Status KeepUnknownBlobs(std::span<const BlobKey> keys);
 
   // Returns a few spare pages or an empty pack to the file system. Returns false if it found neither.

@@ -1,5 +1,7 @@
 #include "store/disk/disk_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -8,6 +10,7 @@
 #include "base/status.h"
 #include "map/record_metadata.h"
 #include "store/blob/blob_store.h"
+#include "store/blob/pack_store.h"
 #include "store/disk/recovery.h"
 #include "store/index/checkpointer.h"
 #include "store/index/index_compactor.h"
@@ -244,6 +247,15 @@ class JournaledStore final : public DiskStore {
   void DropUnclaimedBlobs(GroupId group_id) override {
     if (GroupStorage* group = state_.FindGroup(group_id)) group->first_unclaimed_release = state_.sequence + 1;
     context_.has_background_event = true;
+  }
+
+  void RemoveDamagedFiles() override {
+    context_.remover.Submit([this] {
+      if (GetFileSize(context_.layout.damaged()).code() == StatusCode::kNotFound) return;
+      spdlog::info("store: removing {}, since all groups are complete", context_.layout.damaged().string());
+      context_.RequireOk(context_.packs->RemoveInstance(kUnknownInstance));
+      context_.RequireOk(context_.file_system.Remove(context_.layout.damaged()));
+    });
   }
 
   void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override {

@@ -70,7 +70,8 @@ TEST_F(OpenTest, KeepsIdentityAndCountsBoots) {
   Reopen();
   EXPECT_EQ(store_->GetIdentity().store_id, renewed_id);
   EXPECT_EQ(store_->GetIdentity().boot_count, first.boot_count + 1);
-  EXPECT_LT(CountFileBytes(options_.directory), 16 << 10);
+  EXPECT_LT(CountFileBytes(options_.directory) - *GetFileSize(GetLayout().reserve()), 16 << 10);
+  EXPECT_LE(*GetFileSize(GetLayout().reserve()), 384 << 10);
 }
 
 TEST_F(OpenTest, RefusesDirectoryInUse) {

@@ -80,7 +80,12 @@ void WriteResults(const RecordIndex& index, const GroupChanges& group, Sequence 
   std::string buffer;
   for (const auto& [chunk, holder] : group.inherited_result_chunks) {
     const std::string key = MakeIndexKey(holder, IndexKeySpace::kResults, chunk);
-    writer.Add(make_key(chunk), *index.Get(*index.GetVersion(), key, DiskWait::kAllowed, buffer));
+    std::optional<std::string_view> value = *index.Get(*index.GetVersion(), key, DiskWait::kAllowed, buffer);
+    if (auto results = value ? Decode<std::vector<RequestResult>>(*value) : std::nullopt) {
+      std::erase_if(*results, [&](const RequestResult& item) { return item.position.index <= group.trimmed_index; });
+      value = buffer = Encode(*results);
+    }
+    writer.Add(make_key(chunk), value);
   }
   if (!group.new_results.empty()) writer.Add(make_key(sequence), Encode(group.new_results));
 }

@@ -19,6 +19,7 @@ struct GroupChanges {
   LogIndex max_stored_index = UINT64_MAX;  // No record in `index` has a higher one.
   std::shared_ptr<const ChangeList> changes;
   InheritedChunks inherited_result_chunks;
+  LogIndex trimmed_index = 0;  // The inherited results through it are not copied.
   std::deque<RequestResult> new_results;
   std::vector<Sequence> dropped_result_chunks;
 

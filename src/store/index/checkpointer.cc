@@ -147,6 +147,7 @@ void Checkpointer::CaptureGroup(GroupStorage& group, CheckpointJob& job) {
                         .max_stored_index = group.records.max_frozen_index(),
                         .changes = group.records.FreezeChanges(),
                         .inherited_result_chunks = std::exchange(group.inherited_result_chunks, {}),
+                        .trimmed_index = header.result_chunks.empty() ? 0 : header.result_chunks[0].trimmed_through,
                         .new_results = std::exchange(group.new_results, {}),
                         .dropped_result_chunks = std::exchange(group.dropped_result_chunks, {}),
                         .purged_through = header.purged_through,

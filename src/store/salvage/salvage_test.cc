@@ -565,6 +565,29 @@ TEST_F(SalvageTest, BlobsOfAnUnknownGroupReturnToTheirRecordsAndCountOnce) {
   for (const LogEntry& put : puts) EXPECT_TRUE(store_->HasCompleteBlob(0, *put.record.blob));
 }
 
+TEST_F(SalvageTest, RemovalOfDamagedFilesFreesOnlyTheBlobsThatNoRecordHasTaken) {
+  Reopen();
+  const std::vector<LogEntry> puts = {MakeBlobPut(1, "kept", 500'000), MakeBlobPut(2, "file", 2'000'000),
+                                      MakeBlobPut(3, "packed", 900'000)};
+  for (const LogEntry& put : puts) {
+    ASSERT_TRUE(store_.StoreBlob(0, *put.record.blob, MakePayload(put.index(), put.record.size)).ok());
+    store_.AppendAndApply(0, put);
+  }
+  store_.Sync();
+  SaveOriginal();
+  fs::remove_all(GetLayout().index());
+  fs::remove(GetLayout().GetSegmentPath(1));
+  Reopen();
+  store_->InstallRecord(0, puts[0].record, /*replace_newer=*/true);
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetMissingCount(0) == 0; }));
+  ASSERT_GT(store_->GetStatistics().used_bytes, 3'400'000);
+  store_->RemoveDamagedFiles();
+  EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetStatistics().used_bytes < 900'000; }));
+  EXPECT_FALSE(fs::exists(GetLayout().damaged()));
+  Reopen();
+  EXPECT_EQ(store_.Read(0, "kept")->data, MakePayload(1, 500'000));
+}
+
 TEST_F(SalvageTest, RefusalBesideManyMissingRecordsFreesOnlyABlobThatNoneUses) {
   options_.checkpoint_records = 10'000;
   options_.blob_retention = 0s;

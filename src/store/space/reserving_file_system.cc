@@ -12,6 +12,7 @@ constexpr uint64_t kBlockBytes = 4096;
 constexpr uint64_t kMaxGrowthBytes = uint64_t{256} << 20;  // Bounds the time for which a write waits for `mutex_`.
 // Each release may wait for a commit of the file system's journal, and a lost one must cost little of the reserve.
 constexpr uint64_t kMinReleaseCount = 32;
+constexpr int kMaxPreparationCount = 3;  // A spare may be too small, and another write may take its blocks.
 // No file system needs more for the metadata of a change, so a failure beside that many free bytes has another cause.
 constexpr uint64_t kMaxMetadataBytes = uint64_t{2} << 20;
 
@@ -121,7 +122,23 @@ Status ReservingFileSystem::Write(const File& file, uint64_t offset, std::span<c
     return ReleaseBytes(std::clamp(missing_bytes, kBlockBytes, max_bytes),
                         transaction_bytes_ + GetKeptBytes(file.path()));
   };
-  return RetryChange(end - offset, [&] { return base_.Write(file, offset, parts); }, release_space);
+  const uint64_t new_bytes = is_short_ ? SubtractOrZero(RoundUpToBlock(end), RoundUpToBlock(file.GetSize())) : 0;
+  if (new_bytes != 0) PrepareWrite(new_bytes, transaction_bytes_ + GetKeptBytes(file.path()));
+  const Status status = RetryChange(end - offset, [&] { return base_.Write(file, offset, parts); }, release_space);
+  if (new_bytes != 0) pending_bytes_ -= new_bytes;
+  return status;
+}
+
+// Before it fails a write, ext4 commits its journal, and XFS writes all dirty files back.
+void ReservingFileSystem::PrepareWrite(uint64_t bytes, uint64_t kept_bytes) {
+  pending_bytes_ += bytes;
+  if (bytes > file_bytes_ / 4) return;
+  for (int count = 0; count < kMaxPreparationCount; ++count) {
+    std::unique_lock lock(mutex_);  // A running growth has not seen `bytes`.
+    const uint64_t missing_bytes = SubtractOrZero(pending_bytes_, base_.GetSpace(layout_.directory).available_bytes);
+    lock.unlock();
+    if (missing_bytes == 0 || !ReleaseBytes(RoundUpToBlock(std::min(missing_bytes, bytes)), kept_bytes)) return;
+  }
 }
 
 Status ReservingFileSystem::Remove(const std::filesystem::path& path) {
@@ -149,8 +166,7 @@ void ReservingFileSystem::ResizeReserve(uint64_t size, bool holds_inodes) {
   size = RoundUpToBlock(size + transaction_bytes_);
   if (size < reserve_file_->GetSize()) std::ignore = base_.Resize(*reserve_file_, size);
   file_bytes_ = reserve_file_->GetSize();
-  const uint64_t available_bytes = base_.GetSpace(layout_.directory).available_bytes / kBlockBytes * kBlockBytes;
-  GrowReserve(std::min(size, file_bytes_ + std::min(available_bytes, kMaxGrowthBytes)));
+  GrowReserve(std::min(size, file_bytes_ + kMaxGrowthBytes));
   released_bytes_ = std::min(released_bytes_.load(), SubtractOrZero(size, file_bytes_));
   if (file_bytes_ >= size) is_at_quota_ = false;
 }
@@ -160,6 +176,8 @@ void ReservingFileSystem::GrowReserve(uint64_t size) {
     return base_.GetSpace(layout_.directory).available_bytes >= kMaxMetadataBytes;
   };
   const uint64_t old_bytes = file_bytes_;
+  const uint64_t available_bytes = SubtractOrZero(base_.GetSpace(layout_.directory).available_bytes, pending_bytes_);
+  size = std::min(size, old_bytes + available_bytes / kBlockBytes * kBlockBytes);
   // An allocation that does not fit may take nothing.
   for (uint64_t step_bytes = SubtractOrZero(size, old_bytes); file_bytes_ < size && step_bytes != 0;) {
     const bool may_show_quota = step_bytes <= kBlockBytes && has_free_blocks();

@@ -50,8 +50,12 @@ class ReservingFileSystem final : public FileSystem {
   // From now on blobs leave `maintenance_bytes` of the reserve file, and all but the journal leave kJournalBytes. The
   // start of a store may use all of it.
   void KeepBytes(uint64_t maintenance_bytes) { blob_kept_bytes_ = std::max(maintenance_bytes, kJournalBytes); }
+  // While it is set, a write first takes the blocks that it lacks, instead of failing for them.
+  void set_short(bool is_short) { is_short_ = is_short; }
 
  private:
+  // Adds `bytes` to `pending_bytes_`, and releases what the file system lacks for those.
+  void PrepareWrite(uint64_t bytes, uint64_t kept_bytes);
   // Repeats `create`, which adds the directory entry `path`, while the reserve has an inode or a block for it.
   Status CreateEntry(const std::filesystem::path& path, const std::function<Status()>& create);
   // Lends `lent_bytes` more of the reserve file to a change that needs free blocks only while it runs, up to a limit.
@@ -80,6 +84,8 @@ class ReservingFileSystem final : public FileSystem {
   std::atomic<uint64_t> blob_kept_bytes_ = 0;
   std::atomic<uint64_t> no_space_count_ = 0;
   std::atomic<uint64_t> quota_error_count_ = 0;
+  std::atomic<uint64_t> pending_bytes_ = 0;  // The new blocks of the running writes.
+  std::atomic<bool> is_short_ = false;
   std::atomic<bool> is_at_quota_ = false;
   std::mutex mutex_;
   std::shared_ptr<File> reserve_file_;

@@ -134,10 +134,7 @@ void SpaceMonitor::Poll(TimePoint now) {
   const auto& switches = state_.context.options.fault_switches;
   const bool disk_full = switches && switches->disk_full;
 
-  // An empty store has no reserve file, and needs one as soon as it has data.
-  const bool has_first_write = used_bytes_ == 0 && CountUnmeasuredBytes() != 0;
-  if (now < next_poll_time_ && !has_first_write &&
-      free_bytes_ - GetFreeBytes() < static_cast<int64_t>(reserve_bytes_ / 16) &&
+  if (now < next_poll_time_ && free_bytes_ - GetFreeBytes() < static_cast<int64_t>(reserve_bytes_ / 16) &&
       (reserve_inodes_ == 0 || created_file_count_ < reserve_inodes_ / 8) &&
       measured_no_space_count_ == state_.context.file_system.no_space_count() &&
       disk_full == used_bytes_at_disk_full_.has_value() && measured_generation_ == state_.totals.committed_generation) {
@@ -336,13 +333,14 @@ void SpaceMonitor::LimitSpareSegments() {
 void SpaceMonitor::ResizeReserveFile(TimePoint now, const DiskSpace& disk) {
   StoreContext& context = state_.context;
   context.file_system.KeepBytes(maintenance_bytes_);
+  context.file_system.set_short(disk.available_bytes < context.file_system.reserve_bytes() + 2 * reserve_bytes_);
   const uint64_t min_bytes = 2 * (segment_bytes_ + std::min(state_.totals.change_index_bytes, state_.max_change_bytes));
   // The maintenance reserve is no part of a configured capacity.
   const uint64_t size =
       has_quota_ ? GetMaxReserveFileBytes()
                  : std::min(capacity_bytes_ < disk.total_bytes ? reserve_bytes_ * 3 / 4 : GetMaxReserveFileBytes(),
                             maintenance_bytes_ + ReservingFileSystem::kJournalBytes + min_bytes + used_bytes_ / 16);
-  reserve_file_bytes_ = size;
+  const bool is_first_call = std::exchange(reserve_file_bytes_, size) == 0;
   const uint64_t actual_size = context.file_system.reserve_bytes();
   // Only an attempt to grow it shows whether a quota has room.
   const bool probes_quota = context.file_system.is_at_quota() || (now < no_space_end_time_ && actual_size < size);
@@ -350,15 +348,15 @@ void SpaceMonitor::ResizeReserveFile(TimePoint now, const DiskSpace& disk) {
   // A surplus is safer in the file while another program takes all free space.
   const bool shrinks = actual_size > std::min(2 * size, GetMaxReserveFileBytes() + reserve_bytes_ / 8) &&
                        disk.available_bytes > actual_size + reserve_bytes_ / 8;
-  if (is_resizing_reserve_file_ || used_bytes_ == 0 || !(grows || shrinks)) return;
+  if (is_resizing_reserve_file_ || !(grows || shrinks)) return;
+  const auto resize = [&context, size, holds_inodes = disk.available_inodes >= reserve_inodes_] {
+    context.file_system.ResizeReserve(size, holds_inodes);
+    return true;
+  };
+  // A new store has the file before its node registers, and so before it acknowledges a write.
+  if (is_first_call && actual_size == 0) return static_cast<void>(resize());
   is_resizing_reserve_file_ = true;
-  context.RunInBackground(
-      context.remover,
-      [&context, size, holds_inodes = disk.available_inodes >= reserve_inodes_] {
-        context.file_system.ResizeReserve(size, holds_inodes);
-        return true;
-      },
-      [this](bool /*is_done*/) { is_resizing_reserve_file_ = false; });
+  context.RunInBackground(context.remover, resize, [this](bool /*is_done*/) { is_resizing_reserve_file_ = false; });
 }
 
 }  // namespace kaskade

@@ -176,6 +176,11 @@ TEST_F(SpaceTest, ReserveFileServesDeletesWhenAnotherProgramFillsDisk) {
   EXPECT_GT(file_system->failure_count, 0);
 }
 
+TEST_F(SpaceTest, NewStoreOpensWithItsReserveFile) {
+  Reopen();
+  EXPECT_GE((*File::Open(GetLayout().reserve()))->GetAllocatedBytes(), 256 << 10);
+}
+
 TEST_F(SpaceTest, PutsStayRefusedAtAQuotaAndDeletesEndThat) {
   const auto file_system = std::make_shared<SmallFileSystem>(options_.directory);
   file_system->hides_failures = true;
@@ -439,30 +444,22 @@ TEST_F(SmallDiskTest, StartWithoutFreeBlockMakesRoomForItsCheckpoint) {
   EXPECT_EXIT(RunOnSmallDisk([&] { run_test(true); }), testing::ExitedWithCode(0), "");
 }
 
-// Counts the writes that fail after the maintenance reserve is used up. The reserve file holds that space, so a merge
-// obtains it through failed writes. The rest of the file is 3/4 of the reserve, which is 1 MiB on a small disk.
+// Counts the failures of the store's own writes.
 class ObservedFileSystem : public FileSystem {
  public:
-  explicit ObservedFileSystem(std::filesystem::path reserve_path) : reserve_path_(std::move(reserve_path)) {}
-
   Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
     Status status = FileSystem::Write(file, offset, parts);
-    if (status.ok()) return status;
-    const Result<uint64_t> reserve_size = GetFileSize(reserve_path_);
-    if (status.code() != StatusCode::kNoSpace || !reserve_size.ok() || *reserve_size <= 768 << 10) ++failure_count;
+    if (!status.ok()) ++failure_count;
     return status;
   }
 
   std::atomic<uint64_t> failure_count = 0;
-
- private:
-  std::filesystem::path reserve_path_;
 };
 
 // Large metadata makes the index several times the reserve, so a compaction of all of it needs planned space.
 TEST_F(SmallDiskTest, IndexCompactionNeverFillsDisk) {
   const auto run_test = [&] {
-    const auto file_system = std::make_shared<ObservedFileSystem>(GetLayout().reserve());
+    const auto file_system = std::make_shared<ObservedFileSystem>();
     options_.file_system = file_system;
     options_.checkpoint_records = 100;
     Reopen();
