@@ -5,13 +5,14 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | With `-http_persistent 1`, 2 of 20 pipelined puts were stored | ffmpeg had closed, so the second response failed, and the gateway dropped the requests that it had received | After a request that needs no client, a failed response ends only the sending |
-| With 10% packet loss, 43 of 200 playlists ended stale | The header of an earlier connection was retransmitted after the last put had committed | That put waits for the headers of its host's earlier connections |
+| With 10% packet loss, 43 of 200 playlists ended stale | The header of an earlier connection was retransmitted after the last put had committed | The gateway remembers when the connection of each key's last such put was opened, and refuses an older one with `SlowDown` |
 
-The wait ends when such a connection is 4 s old. That timer stands for a state that the gateway cannot know: whether a silent connection is idle, or its packets are lost.
+**Failed attempt.** The later put first waited for the headers of its host's earlier connections, for up to 4 s. An independent model tester of the fixes opened one idle connection:
+the waiting puts then used up `--max-connections`, and the newest playlists were the refused ones.
 
 **Rejected:** superseding a late put whose connection is older than a committed one. A client that opens connections in advance would lose an acknowledged put that it sent after the other had ended.
 
-**Cost.** The first put of a connection, if chunked and without `Expect`, waits up to 4 s if its host has just opened a connection that it leaves unused.
+**Cost.** Up to 6 MiB. A client that sends a chunked put without `Expect` on a connection that it opened before another such put of that key must repeat it once.
 
 **What no gateway can fix.** When ffmpeg closes a socket with unread responses, its kernel discards the bytes that it has not sent.
 

@@ -33,6 +33,7 @@ class RequestBody final : public ByteSource {
   Task<std::string_view> Read() override { return ReadInto({}); }
   Task<std::string_view> ReadInto(std::span<char> output) override;
   TimePoint GetArrivalTime() const override { return http_body_.GetArrivalTime(); }
+  bool IsOrderedByConnection() const override { return http_body_.IsOrderedByConnection(); }
 
   // For a body of unknown size, before its first Read. Buffers its start, so that GetSize knows the size of a small
   // one, and then reserves `get_memory_size(GetSize())` for the request.

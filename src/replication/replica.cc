@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/fill_limit.h"
 #include "base/instrumentation.h"
 #include "replication/membership/release_check.h"
 
@@ -43,6 +44,13 @@ Replica::Replica(const Replica& parent, GroupId child, GroupRow row)
       repair_sequence_(parent.repair_sequence_) {
   if (KASKADE_PLANTED_BUG("fork_completes_log_only_copy")) log_only.reset();
   SetRow(std::move(row));
+}
+
+bool Replica::HasReachedFillLimit() const {
+  const auto is_down = [&](Member member) { return !context.map.GetNode(member.node).up; };
+  if (has_been_complete || std::ranges::none_of(row_.past_members, is_down)) return false;
+  const StoreStatistics statistics = context.store.GetStatistics();
+  return ExceedsFill(kMaxRecoveredFill, statistics.used_bytes, statistics.garbage_bytes, statistics.available_bytes);
 }
 
 bool Replica::IsAwaitingSync() const {

@@ -60,6 +60,9 @@ class Replica {
   bool IsRequiredSyncComplete() const { return context.store.GetDurableSequence() >= required_sequence_; }
   // Whether a sync that this member or its log has requested is in progress.
   bool IsAwaitingSync() const;
+  // Whether this is a new copy in place of a node that is down, and its disk needs the remaining space for puts. It
+  // then pulls only the payloads that an acknowledgement waits for.
+  bool HasReachedFillLimit() const;
   bool HasSerialStep(SerialStep step) const { return (context.map.settings.serial_steps & step) != 0; }
   // Whether the map shows that the node of `member` has left that store. It may be a disk that is not mounted.
   bool IsReplaced(Member member) const { return context.map.GetNode(member.node).generation > member.generation; }

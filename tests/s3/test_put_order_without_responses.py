@@ -10,6 +10,7 @@ import pytest
 
 from cluster.harness import wait_until
 from s3.endpoint import create_certificate, format_header, get_outcome, run_gateway
+from s3.test_slow_transfers import read_response
 
 
 def format_put(endpoint, bucket, body):
@@ -44,15 +45,17 @@ def test_pipelined_puts_outlive_their_connection(s3_cluster, s3, bucket, tmp_pat
         wait_until(lambda: read_playlist(s3, bucket) == b"39", "the last put", timeout_s=20)
 
 
-def test_put_waits_for_the_late_header_of_an_earlier_connection(s3_cluster, s3, bucket):
+def test_late_put_of_an_earlier_connection_is_refused(s3_cluster, s3, bucket):
     with run_gateway(s3_cluster, thread_count=2) as (endpoint, _):
         with endpoint.connect() as earlier, endpoint.connect() as later:
-            later.sendall(format_put(endpoint, bucket, b"later"))
-            time.sleep(0.6)
-            earlier.sendall(format_put(endpoint, bucket, b"earlier"))
-            assert [connection.recv(12) for connection in (earlier, later)] == [b"HTTP/1.1 200"] * 2
-        assert read_playlist(s3, bucket) == b"later"
-        with endpoint.connect(), endpoint.connect() as beside_idle:
-            beside_idle.settimeout(20)
-            beside_idle.sendall(format_put(endpoint, bucket, b"last"))
-            assert beside_idle.recv(12) == b"HTTP/1.1 200"
+
+            def send_put(connection, body):
+                connection.sendall(format_put(endpoint, bucket, body))
+                response = read_response(connection)
+                response.read()
+                return response.status
+
+            assert [send_put(later, b"later"), send_put(earlier, b"earlier")] == [200, 503]
+            assert read_playlist(s3, bucket) == b"later"
+            assert send_put(earlier, b"repeated") == 200
+            assert read_playlist(s3, bucket) == b"repeated"

@@ -43,6 +43,9 @@ class ByteSource {
   virtual bool IsSealed() const { return false; }
   // Returns when the first byte of the request with this body reached this machine, if it came from a connection.
   virtual TimePoint GetArrivalTime() const { return {}; }
+  // Whether that time is the opening of the connection, for a client that may not wait for responses. Call it before
+  // the first read.
+  virtual bool IsOrderedByConnection() const { return false; }
 };
 
 // A connection reads this much of a chunked body through the buffer that it has anyway.

@@ -33,34 +33,15 @@ struct HttpWorker {
 
   TimePoint GetTime() { return executor.GetLoop().GetClock().now; }
 
-  // The host of a connection's peer, and the time at which it was accepted.
-  using Origin = std::pair<std::string, TimePoint>;
-
-  // Waits until every worker has passed the first requests of the connections of `origin`'s host that were accepted
-  // before it to its handler.
-  Task<> WaitForEarlierRequests(const Origin& origin) {
+  // Waits until every worker has passed the requests that had arrived before this call to its handler.
+  Task<> WaitForArrivedRequests() {
     // One turn of a loop adopts a new connection or polls, and each read of a header takes another.
     static constexpr int kTurnCount = 3;
-    const auto visit_worker = [&](size_t index) -> Task<> {
+    const auto visit_worker = [this](size_t index) -> Task<> {
       for (int turn = 0; turn < kTurnCount; ++turn) co_await SwitchExecutor(all_workers[index]->executor);
-      co_await all_workers[index]->WaitForEarlierHeaders(origin);
       co_await SwitchExecutor(executor);
     };
     co_await RunConcurrently(executor, all_workers.size(), visit_worker);
-  }
-
-  // Call on this worker's thread. A connection without a header may be idle, or its packets may have been lost.
-  Task<> WaitForEarlierHeaders(const Origin& origin) {
-    static constexpr Duration kMaxHeaderDelay = 4s;  // Four retransmissions at TCP's shortest timeout.
-    static constexpr Duration kPollInterval = 5ms;
-    while (true) {
-      const auto earliest = origins_without_header.lower_bound({origin.first, GetTime() - kMaxHeaderDelay});
-      if (earliest == origins_without_header.end() || *earliest >= origin) co_return;
-      Suspension delay([this](std::coroutine_handle<> coroutine) {
-        executor.GetLoop().Schedule(GetTime() + kPollInterval, [coroutine] { coroutine.resume(); });
-      });
-      co_await delay;
-    }
   }
 
   LoopExecutor executor;
@@ -71,7 +52,6 @@ struct HttpWorker {
   std::atomic<size_t> connection_count = 0;  // Includes those that are on their way to the loop.
   std::unique_ptr<HttpHandler> handler;
   std::set<HttpConnection*> connections;
-  std::multiset<Origin> origins_without_header;
   PageSender page_sender;
   std::string date_header;
   TimePoint stop_deadline = kNever;
@@ -95,12 +75,8 @@ class HttpConnection final : public ByteSource {
         arrival_clock_(arrival_clock) {
     ResizeBuffer(kSmallBufferSize);
     worker_.connections.insert(this);
-    origin_entry_ = worker_.origins_without_header.insert(GetOrigin());
   }
-  ~HttpConnection() override {
-    EndWaitForFirstHeader();
-    worker_.connections.erase(this);
-  }
+  ~HttpConnection() override { worker_.connections.erase(this); }
 
   // Serves requests until the connection ends.
   Task<> Serve() {
@@ -123,6 +99,7 @@ class HttpConnection final : public ByteSource {
   Task<std::string_view> ReadInto(std::span<char> output) override { return ReadBody(/*is_preamble=*/false, output); }
   Task<std::string_view> ReadPreamble() override { return ReadBody(/*is_preamble=*/true); }
   TimePoint GetArrivalTime() const override { return arrival_time_; }
+  bool IsOrderedByConnection() const override { return is_overtaking_possible_; }
 
   void CheckTimeout() {
     if (watchdog_ && !stream_.IsWaitingForPeer()) {
@@ -155,14 +132,6 @@ class HttpConnection final : public ByteSource {
            (watchdog_->GetScope().GetMemory().TryYield(now) || watchdog_->GetScope().GetPrefixMemory().TryYield(now));
   }
 
-  HttpWorker::Origin GetOrigin() const {
-    return {client_address_.substr(0, client_address_.rfind(':')), arrival_clock_.GetCreationTime()};
-  }
-
-  void EndWaitForFirstHeader() {
-    if (const auto entry = std::exchange(origin_entry_, std::nullopt)) worker_.origins_without_header.erase(*entry);
-  }
-
   // Returns whether the connection can take another request.
   Task<bool> ServeRequest() {
     parser_ = std::make_unique<HttpParser>(HttpPeer{client_address_, has_tls_});
@@ -170,7 +139,6 @@ class HttpConnection final : public ByteSource {
     bool keep_alive = false;
     try {
       const bool received = co_await ReceiveHeader();
-      EndWaitForFirstHeader();
       if (!received) co_return false;
       parser_->ValidateHost();
       const HttpRequest& request = parser_->GetRequest();
@@ -256,10 +224,7 @@ class HttpConnection final : public ByteSource {
       if (!received && timed_out_) throw S3Error(kRequestTimeout, "The request's body stalled.");
       if (!received) throw S3Error(kIncompleteBody, "The connection ended before the request's body.");
     }
-    if (!is_preamble && std::exchange(is_overtaking_possible_, false)) {
-      const HttpWorker::Origin origin = GetOrigin();
-      co_await worker_.WaitForEarlierRequests(origin);
-    }
+    if (!is_preamble && std::exchange(is_overtaking_possible_, false)) co_await worker_.WaitForArrivedRequests();
     co_return std::string_view();
   }
 
@@ -368,7 +333,6 @@ class HttpConnection final : public ByteSource {
   SocketStream stream_;
   const Duration stall_timeout_;
   ArrivalClock arrival_clock_;
-  std::optional<std::multiset<HttpWorker::Origin>::iterator> origin_entry_;
   std::optional<Duration> request_timestamp_;  // Of the first bytes of the current request.
   TimePoint arrival_time_;
   uint64_t received_body_size_ = 0;

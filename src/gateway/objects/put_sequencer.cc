@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "gateway/s3_error.h"
 
@@ -16,9 +17,22 @@ Task<> NotifyOnExecutor(Executor& executor, std::shared_ptr<WaitList> waiter) {
 
 }  // namespace
 
+void PutSequencer::CommitHistory::Add(uint64_t key_hash, TimePoint arrival_time) {
+  if (generations_[0].size() == kGenerationSize) generations_[1] = std::exchange(generations_[0], {});
+  generations_[0][key_hash] = arrival_time;
+}
+
+bool PutSequencer::CommitHistory::HasLaterPut(uint64_t key_hash, TimePoint arrival_time) const {
+  return std::ranges::any_of(generations_, [&](const auto& generation) {
+    const auto found = generation.find(key_hash);
+    return found != generation.end() && found->second > arrival_time;
+  });
+}
+
 PutSequencer::Put::Put(PutSequencer& sequencer, Executor& executor, const ObjectName& name, TimePoint arrival_time,
-                       RequestScope* scope)
+                       RequestScope* scope, bool is_ordered_by_connection)
     : sequencer_(sequencer), executor_(executor), scope_(scope) {
+  if (is_ordered_by_connection) key_hash_ = HashKey(name.bucket + '/' + name.key);
   std::pair key(name.bucket, name.key);
   const std::scoped_lock lock(sequencer_.mutex_);
   position_ = {arrival_time, ++sequencer_.registration_count_};
@@ -67,6 +81,7 @@ Task<bool> PutSequencer::Put::WaitForTurn(bool expects_version) {
 
 std::optional<bool> PutSequencer::Put::TryTakeTurn(bool expects_version) {
   const std::scoped_lock lock(sequencer_.mutex_);
+  must_fail_ |= !is_superseded_ && key_hash_ && sequencer_.commits_.HasLaterPut(*key_hash_, position_.arrival_time);
   if (must_fail_ && !(is_superseded_ && KASKADE_PLANTED_BUG("s3_version_is_superseded"))) {
     throw S3Error(kSlowDown, "A later put of the key has overtaken this one. Send the request again.");
   }
@@ -101,6 +116,7 @@ void PutSequencer::Put::DropEarlierPuts() {
 
 void PutSequencer::Put::RecordCommit(bool has_version) {
   const std::scoped_lock lock(sequencer_.mutex_);
+  if (key_hash_) sequencer_.commits_.Add(*key_hash_, position_.arrival_time);
   const std::list<Put*>& puts = key_->second.puts;
   for (Put* put : puts) {
     if (put == this) break;

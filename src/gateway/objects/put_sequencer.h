@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <compare>
 #include <list>
 #include <map>
@@ -7,6 +8,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <unordered_map>
 
 #include "gateway/runtime/wait_list.h"
 #include "gateway/s3_request.h"
@@ -22,6 +24,10 @@ namespace kaskade::gateway {
 //
 // In a versioned bucket every successful put needs its own version. So there the earliest put commits first, and one
 // that is overtaken nevertheless fails with SlowDown.
+//
+// The header of a put that is ordered by its connection may arrive after a later one has begun to commit, if packets
+// are lost. It fails with SlowDown: its client may also have sent it only after that commit, so it cannot be
+// superseded.
 //
 // The newest put of a key is the last to be shed: each commit of an earlier one is progress for it, it has priority
 // while earlier ones exist, and while resources are scarce a queue of versioned puts drops its earliest members.
@@ -48,6 +54,19 @@ class PutSequencer {
 
   using KeyStates = std::map<std::pair<std::string, std::string>, KeyState>;  // By bucket and key.
 
+  // Of the puts that are ordered by their connections. Two generations bound the memory, at about 6 MiB.
+  class CommitHistory {
+   public:
+    void Add(uint64_t key_hash, TimePoint arrival_time);
+    bool HasLaterPut(uint64_t key_hash, TimePoint arrival_time) const;
+
+   private:
+    static constexpr size_t kGenerationSize = 65536;
+
+    std::array<std::unordered_map<uint64_t, TimePoint>, 2> generations_;  // The newer one first.
+  };
+
+  CommitHistory commits_;
   std::mutex mutex_;  // Also guards the members of each Put.
   KeyStates keys_;
   uint64_t registration_count_ = 0;
@@ -57,7 +76,8 @@ class PutSequencer {
 class PutSequencer::Put {
  public:
   // `scope` may be null, and must outlive the put.
-  Put(PutSequencer& sequencer, Executor& executor, const ObjectName& name, TimePoint arrival_time, RequestScope* scope);
+  Put(PutSequencer& sequencer, Executor& executor, const ObjectName& name, TimePoint arrival_time, RequestScope* scope,
+      bool is_ordered_by_connection = false);
   Put(const Put&) = delete;
   Put& operator=(const Put&) = delete;
   ~Put();
@@ -79,6 +99,7 @@ class PutSequencer::Put {
   PutSequencer& sequencer_;
   Executor& executor_;
   RequestScope* const scope_;
+  std::optional<uint64_t> key_hash_;  // Set if it is ordered by its connection. A collision costs only a retry.
   KeyStates::iterator key_;
   std::list<Put*>::iterator entry_;
   Position position_;

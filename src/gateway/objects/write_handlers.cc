@@ -102,8 +102,10 @@ Task<HttpResponse> StoreBody(Context& context, bool is_form) {
   std::optional<PutSequencer::Put> sequenced_put;
   Executor& executor = context.storage.GetExecutor();
   RequestScope* scope = co_await CurrentScope();
-  if (condition.IsEmpty())
-    sequenced_put.emplace(*context.put_sequencer, executor, context.name, context.body.GetArrivalTime(), scope);
+  if (condition.IsEmpty()) {
+    sequenced_put.emplace(*context.put_sequencer, executor, context.name, context.body.GetArrivalTime(), scope,
+                          context.body.IsOrderedByConnection());
+  }
   if (!source.size) {
     co_await context.body.Prefetch(executor, ContentWriter::GetMemorySize);
     source.size = context.body.GetSize();

@@ -91,7 +91,7 @@ void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, boo
   }
   if (stored && !is_stored) {
     KASKADE_COVER("read: payload is missing");
-    context.host.RecoverPayloads(replica.group, &stored->record);
+    if (!replica.HasReachedFillLimit()) context.host.RecoverPayloads(replica.group, &stored->record);
   }
   if (const std::optional<RequestId> blob = reply.record.blob) {
     return context.store.ReadBlobUnverified(replica.group, *blob, is_stored ? &stored->record : nullptr, request.offset,

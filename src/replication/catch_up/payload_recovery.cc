@@ -4,7 +4,6 @@
 #include <span>
 #include <tuple>
 
-#include "base/fill_limit.h"
 #include "base/instrumentation.h"
 #include "objects/records/read.h"
 #include "wire/message_codec.h"
@@ -27,15 +26,6 @@ bool IsMetadataOnly(const ClusterMap& map, const GroupRow& row, NodeId node) {
                                  }) >= 2;
 }
 
-// Whether `replica` is a new copy in place of a node that is down, and its disk needs the remaining space for puts.
-bool HasReachedFillLimit(const Replica& replica) {
-  const NodeContext& context = replica.context;
-  const auto is_down = [&](Member member) { return !context.map.GetNode(member.node).up; };
-  if (replica.has_been_complete || std::ranges::none_of(replica.row().past_members, is_down)) return false;
-  const StoreStatistics statistics = context.store.GetStatistics();
-  return ExceedsFill(kMaxRecoveredFill, statistics.used_bytes, statistics.garbage_bytes, statistics.available_bytes);
-}
-
 // The followers pull from the primary whatever that can pull, so that the last holder sends each payload only once.
 // Without monitors the map does not show whether it is full.
 bool PullsFromFormerMembers(const Replica& replica) {
@@ -49,7 +39,6 @@ bool PullsFromFormerMembers(const Replica& replica) {
 
 void PayloadRecovery::Recover(GroupId group, const ObjectRecord* urgent_record) {
   if (IsMetadataOnly(context_.map, groups_.Find(group)->row(), context_.self.node)) return;
-  if (HasReachedFillLimit(groups_.Find(group)->replica())) return;
   if (urgent_record != nullptr) {
     std::vector<ObjectRecord>& records = urgent_records_[group];
     if (records.size() < context_.options.recovery_batch_objects && !Contains(records, *urgent_record)) {
@@ -59,7 +48,7 @@ void PayloadRecovery::Recover(GroupId group, const ObjectRecord* urgent_record) 
   }
   const bool has_batch =
       std::any_of(batches_.begin(), batches_.end(), [&](const auto& item) { return item.second.group == group; });
-  if (!has_batch) schedule_.AddGroup(group);
+  if (!has_batch && !groups_.Find(group)->replica().HasReachedFillLimit()) schedule_.AddGroup(group);
 }
 
 void PayloadRecovery::Pull(GroupId group, const ObjectRecord& record, std::function<void(bool)> done) {
@@ -179,7 +168,7 @@ TimePoint PayloadRecovery::StartPassTurn() {
   if (chosen == nullptr) return deadline;
   const GroupId group = chosen->group;
   std::vector<ObjectRecord> records = TakeRecords(*chosen);
-  if (records.empty() || HasReachedFillLimit(groups_.Find(group)->replica())) {
+  if (records.empty() || groups_.Find(group)->replica().HasReachedFillLimit()) {
     schedule_.RemoveRun(chosen->id);
     return context_.clock.now;
   }
