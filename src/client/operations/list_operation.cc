@@ -344,9 +344,13 @@ void ListOperation::CheckPrimary(Stream& stream) {
   const bool is_certain =
       has_failed && (!is_up || health.IsIsolatedSuspect(stream.primary) || silence >= context_.options.resend_interval);
   if (!is_certain && attempts.first_refusal_time == kNever) return;
+  // A primary that has not booted, or cannot reach its voters, answers pings. An outdated row ends sooner.
+  const bool keeps_refusing =
+      attempts.first_refusal_time != kNever &&
+      attempts.first_refusal_time + attempts.refusal_duration >= attempts.start_time + kSilenceTimeout;
   if (!context_.list_scheduler.TryRequestRows(stream.primary, stream.groups.size())) return;
   for (const GroupId group : stream.groups) {
-    if (is_certain) health.RequestTakeover(context_.map.groups[group]);
+    if (is_certain || keeps_refusing) health.RequestTakeover(context_.map.groups[group]);
     RequestRow(group, attempts.row_request_count);
   }
   ++attempts.row_request_count;

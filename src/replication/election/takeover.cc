@@ -108,6 +108,16 @@ void Takeover::ReplacePrimary(Member successor) {
   if (forms_no_pair || !OfferBallot(successor)) RequestPrimary(successor.node);
 }
 
+void Takeover::SuspectPrimary(bool is_overdue) const {
+  const GroupRow& row = replica_.row();
+  NodeContext& context = replica_.context;
+  if (!MayStartTakeover(replica_) || !replica_.IsVoter()) return;
+  if (!is_overdue && context.network.IsConnected(MakeNodePeer(row.primary.node))) return;
+  const Member third_voter = GetThirdVoter(row);
+  if (third_voter == context.self) return context.host.SuspectPrimary(row.primary.node);
+  context.host.SendToNode(third_voter.node, SuspicionHint{.node = row.primary.node});
+}
+
 void Takeover::HandleLostOffer(const Offer& offer) {
   const GroupRow& row = replica_.row();
   const Member sender = offer.header.sender;

@@ -32,6 +32,8 @@ class Takeover {
   // is left.
   bool OfferBallot(Member owner);
   void HandleHandoverRequest(const HandoverRequest& request);
+  // Has the third voter probe the primary, as a client's hint does, if `is_overdue` or its connection has failed.
+  void SuspectPrimary(bool is_overdue) const;
   // Call for an offer that has not won. If this member is not eligible, it asks the monitors for a term instead.
   void HandleLostOffer(const Offer& offer);
   // Call when the promise has made this member refuse an append of the primary.

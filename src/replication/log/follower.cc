@@ -235,6 +235,8 @@ void Follower::Sweep() {
   const GroupOptions& options = replica_.options();
   const bool tail_is_stuck = log.commit_index() < log.last().index &&
                              replica_.now() > append_time_ + options.commit_notice_delay + 2 * options.sweep_interval;
+  // Rule F1: the feed waits for these entries, and only a primary can tell that they are committed.
+  if (log.commit_index() < log.last().index && MayAnswerReads()) takeover_.SuspectPrimary(/*is_overdue=*/tail_is_stuck);
   const uint64_t missing_count = replica_.GetMissingCount();
   const SpaceState space = replica_.context.store.GetSpaceState();
   if (accepted_append_ && !catch_up_ && (tail_is_stuck || missing_count != 0 || space != last_reply_.space)) {
