@@ -28,10 +28,10 @@ bool IsStandInMisplaced(const EpochBuilder& builder, const ReportTable& reports,
          FindFittingSubstitute(builder, reports, group, evicted, receiving_racks) != kNoNode;
 }
 
-// A voter that is no target and whose disk is full, such as a former stand-in, takes no writes and only fills a slot.
+// A voter that is no target, such as a former stand-in, only fills a slot if it is drained or its disk is full.
 bool HasVacancy(const EpochBuilder& builder, const GroupRow& row) {
   const size_t useful_count = std::ranges::count_if(row.voters, [&](Member voter) {
-    return builder.IsLive(voter) && (!builder.GetNode(voter.node).full || Contains(row.targets, voter.node));
+    return builder.IsLive(voter) && (CanTakeGroups(builder.GetNode(voter.node)) || Contains(row.targets, voter.node));
   });
   return useful_count < kReplicaCount;
 }

@@ -18,12 +18,15 @@ constexpr uint64_t kMaxScatteredBytes = uint64_t{1} << 20;
 constexpr uint64_t kUncollectedGarbageDivisor = 32;  // Garbage collection may leave this fraction of the used bytes.
 
 // Whether `node` is the stand-in of `row`, and 2 targets keep the payloads available without it. A full one may have
-// evicted them (rule K).
+// evicted them (rule K). The row stops naming a stand-in that is drained, full or evicted, although it may still vote.
 bool IsMetadataOnly(const ClusterMap& map, const GroupRow& row, NodeId node) {
-  return row.stand_in == node && std::ranges::count_if(row.voters, [&](Member voter) {
-                                   return map.IsLive(voter) && Contains(row.targets, voter.node) &&
-                                          !map.GetNode(voter.node).full;
-                                 }) >= 2;
+  const auto is_evicted = [&](NodeId target) { return map.GetNode(target).evicted; };
+  const bool is_stand_in =
+      row.stand_in == node || (!Contains(row.targets, node) && std::ranges::any_of(row.targets, is_evicted));
+  return is_stand_in && std::ranges::count_if(row.voters, [&](Member voter) {
+                          return map.IsLive(voter) && Contains(row.targets, voter.node) &&
+                                 !map.GetNode(voter.node).full;
+                        }) >= 2;
 }
 
 // The followers pull from the primary whatever that can pull, so that the last holder sends each payload only once.

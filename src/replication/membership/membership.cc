@@ -134,6 +134,7 @@ VoterSet Membership::ChooseVoters() const {
     return is_promotable(progress) && progress.member.node != row.stand_in;
   };
   choose([&](const Progress& progress) { return is_promotable_target(progress) && progress.missing_count == 0; });
+  choose([&](const Progress& progress) { return is_promotable(progress) && ReplacesDrainedVoter(progress, chosen); });
   choose([&](const Progress& progress) { return is_live_voter(progress) && AwaitsSuccessor(progress, chosen); });
   // A full disk pulls no payloads, so a learner that lacks some replaces no live voter.
   choose([&](const Progress& progress) {
@@ -165,6 +166,17 @@ bool Membership::ReplacesSlowTarget(const Progress& progress) const {
   return (replicator_.IsLiveVoter(progress) || IsPromotable(progress)) &&
          std::ranges::any_of(row.targets, is_slow_in_rack) &&
          std::ranges::any_of(row.targets, [&](NodeId target) { return !map.GetNode(target).up; });
+}
+
+// A drained voter that lacks payloads, such as the previous stand-in, adds nothing that the next one would not.
+bool Membership::ReplacesDrainedVoter(const Progress& progress, const VoterSet& chosen) const {
+  if (progress.member.node != replica_.row().stand_in || progress.space != SpaceState::kNormal ||
+      !IsQuorum(chosen.size()))
+    return false;
+  return std::ranges::any_of(replicator_.members(), [&](const Progress& voter) {
+    return replicator_.IsLiveVoter(voter) && !Contains(chosen, voter.member) && voter.missing_count != 0 &&
+           !replica_.context.map.GetNode(voter.member.node).in;
+  });
 }
 
 // The barrier makes the learner's commit index durable, so no member's purge horizon is ever past a voter's.

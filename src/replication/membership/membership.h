@@ -41,6 +41,7 @@ class Membership {
   TimePoint TrackCommits();
   VoterSet ChooseVoters() const;
   bool ReplacesSlowTarget(const Progress& progress) const;
+  bool ReplacesDrainedVoter(const Progress& progress, const VoterSet& chosen) const;
   bool IsPromotable(const Progress& progress) const;
   bool HaveVotersReached(const Progress& learner) const;
   // Whether `voter` keeps its vote while it is down.
