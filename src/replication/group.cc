@@ -66,7 +66,7 @@ void Group::HandleRow(const GroupRow& row) {
   if (primary_ && !is_new_term && replica_.row().voters != old_voters) primary_->replicator.HandleVoterSwap();
   if (primary_ && is_new_term && GetBallot(replica_.row().term) != 0) ++replica_.context.counters.depositions;
   has_disposition_changed_ = true;
-  if (is_new_term && replica_.row().lineage != old_lineage) follower_.reset();  // With its catch-up.
+  if (is_new_term && replica_.row().lineage != old_lineage) EndRole();  // With its catch-up.
   if (is_new_term) return StartTerm(/*has_won_ballot=*/false);
   if (primary_) {
     primary_->membership.HandleRowChange();
@@ -354,7 +354,9 @@ void Group::HandleOffer(Offer& offer) {
   HandleReport(std::move(offer.report));
 }
 
-void Group::EndRole() {
+std::unique_ptr<CatchUp> Group::EndRole() {
+  std::unique_ptr<CatchUp> catch_up = follower_ ? follower_->TakeCatchUp() : nullptr;
+  if (peering_) catch_up = peering_->TakeCatchUp();
   if (const std::unique_ptr<Primary> former_primary = std::move(primary_)) {
     former_primary->replicator.SaveDurableCommitIndexes();
     former_primary->writer.Interrupt();
@@ -363,11 +365,11 @@ void Group::EndRole() {
   follower_.reset();
   follower_may_answer_ = false;
   peering_.reset();
+  return catch_up;
 }
 
 void Group::StartTerm(bool has_won_ballot) {
-  std::unique_ptr<CatchUp> catch_up = follower_ ? follower_->TakeCatchUp() : nullptr;
-  EndRole();
+  std::unique_ptr<CatchUp> catch_up = EndRole();
   Store& store = replica_.context.store;
   adopter_.Poll(/*is_known_unstarted=*/false);
   if (replica_.HasSerialStep(kSyncMap)) {
@@ -377,7 +379,7 @@ void Group::StartTerm(bool has_won_ballot) {
   }
   if (has_won_ballot || (replica_.IsAppointed() && !replica_.HasOpenPromise()) ||
       (KASKADE_PLANTED_BUG("resume_term") && replica_.row().primary == replica_.context.self)) {
-    peering_ = std::make_unique<Peering>(replica_);
+    peering_ = std::make_unique<Peering>(replica_, std::move(catch_up));
   } else {
     follower_ = std::make_unique<Follower>(replica_, std::move(catch_up));
   }
@@ -389,8 +391,7 @@ void Group::HandOverTerm() {
   if (!successor) successor = peering_->FindBetterPrimary();
   if (!successor || !MayHandOverTerm(replica_, *successor)) return;
   KASKADE_COVER("group: a peering primary offers a ballot");
-  EndRole();
-  follower_ = std::make_unique<Follower>(replica_);
+  follower_ = std::make_unique<Follower>(replica_, EndRole());
   follower_->OfferBallot(*successor);
   has_disposition_changed_ = true;
 }

@@ -92,7 +92,8 @@ class Group {
   void HandleOffer(Offer& offer);
   // Compares an unchecked copy that the row omits without waiting for its release.
   void CheckFormerCopy();
-  void EndRole();
+  // Returns the suspended catch-up of that role, if it has progress to keep.
+  std::unique_ptr<CatchUp> EndRole();
   void StartTerm(bool has_won_ballot);
   // Ends the peering in favour of Peering::FindBetterPrimary, if a ballot can do that.
   void HandOverTerm();

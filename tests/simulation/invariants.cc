@@ -50,9 +50,13 @@ void Invariants::ApplyToLeaf(NodeId node, GroupId group, Epoch lineage, const Lo
 }
 
 void Invariants::HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) {
-  if (group == kLogOnlyGroup && Decode<LogOnlyState>(record.metadata).value().is_complete) {
-    for (const GroupId leaf : GetRows().ListLeaves(static_cast<GroupId>(record.position.index - 1)))
-      CheckBackfilledCopy(node, leaf);
+  if (group == kLogOnlyGroup) {
+    const auto marked_group = static_cast<GroupId>(record.position.index - 1);
+    if (const LogOnlyState state = Decode<LogOnlyState>(record.metadata).value(); !state.is_complete) {
+      saved_log_only_start_ = {node, marked_group, state.start};
+    } else {
+      for (const GroupId leaf : GetRows().ListLeaves(marked_group)) CheckBackfilledCopy(node, leaf);
+    }
   }
   if (!IsPlacementGroup(group)) return;  // A node's own record.
   KASKADE_TRACE(cluster_.environment, "n{} installs G{} {}", node, group, Describe(record));
@@ -115,7 +119,9 @@ void Invariants::CheckCopiedRecords(NodeId node, GroupId group, GroupId stored_i
   const MemoryImage& image = cluster_.nodes[node].GetImage();
   const MemoryGroup* copy = image.FindGroup(stored_id);
   // CheckBackfilledCopy covers the records through that index.
-  const LogIndex log_only_index = FindLogOnlyIndex(image, stored_id);
+  // An older mark does not count in a rebuild.
+  const bool joins_log = saved_log_only_start_ == std::tuple(node, stored_id, snapshot.applied);
+  const LogIndex log_only_index = joins_log ? snapshot.applied.index : FindLogOnlyIndex(image, stored_id);
   for (const auto& [key, record] : logs_[group].GetRecords()) {
     if (record->position.index > snapshot.applied.index || record->position.index <= log_only_index) continue;
     const MemoryObject* object = copy != nullptr ? copy->FindObject(key) : nullptr;
@@ -127,6 +133,7 @@ void Invariants::CheckCopiedRecords(NodeId node, GroupId group, GroupId stored_i
 }
 
 void Invariants::HandleEventEnd() {
+  saved_log_only_start_.reset();
   for (const auto& [node, group, lineage, record] : std::exchange(unchecked_entries_, {})) {
     const ObjectRecord& committed =
         restarted_histories_.try_emplace({group, lineage, record.position.index}, record).first->second;

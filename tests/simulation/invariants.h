@@ -82,6 +82,7 @@ class Invariants final : public StoreObserver {
   mutable std::map<GroupId, CommittedLog> logs_;                                      // An absent one is empty.
   std::map<std::tuple<GroupId, Epoch, LogIndex>, ObjectRecord> restarted_histories_;  // By group, lineage and index.
   std::vector<AppliedEntry> unchecked_entries_;  // Applied to lost groups in the current event.
+  std::optional<std::tuple<NodeId, GroupId, LogPosition>> saved_log_only_start_;  // Only during its event.
   std::map<RequestId, WriteRequest> requests_;
   std::map<std::pair<PeerId, uint64_t>, RequestId> requests_by_tag_;
   std::map<std::pair<PeerId, uint64_t>, RequestId> relayed_requests_;   // By client and tag.

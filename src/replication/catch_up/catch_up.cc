@@ -12,12 +12,20 @@ namespace kaskade {
 
 using Verdict = HistoryVerifier::Verdict;
 
+namespace {
+
 constexpr Duration kErasureInterval = 1us;  // Ends the poll, so that other work runs between two steps.
+
+bool IsCopyEmpty(const Replica& replica) {
+  return !IsRebuilding(replica.log) && replica.log.last().index == 0 && !FindNewestRecord(replica, 0);
+}
+
+}  // namespace
 
 CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation, bool urgent)
     : replica_(replica), urgent_(urgent), reader_(std::in_place, replica, source, source_incarnation) {
   ++replica_.context.counters.catch_ups;
-  if (MayJoinLog(replica_) && replica_.log.last().index == 0 && !FindNewestRecord(replica_, 0)) {
+  if (MayJoinLog(replica_) && IsCopyEmpty(replica_)) {
     StartJoin();
   } else if (replica_.HasHistory()) {
     StartPass(verifier_.start_index());
@@ -46,15 +54,15 @@ SkipPermit CatchUp::GetSkipPermit() const {
 
 bool CatchUp::Suspend() {
   reader_.reset();
+  skip_permit_ = {};
   if (state_ == State::kErasing) state_ = State::kCopying;
-  return state_ == State::kCopying && source_state_ && source_state_->is_complete && !has_skipped_records();
+  return state_ == State::kCopying && !has_skipped_records() && RewindToCheckpoint(kEndOfLog);
 }
 
-void CatchUp::Resume(Member source, Incarnation source_incarnation) {
+void CatchUp::Resume(Member source, Incarnation source_incarnation, bool urgent) {
   reader_.emplace(replica_, source, source_incarnation);
-  // The reply to such a cursor has the term ends.
-  const LogIndex index = std::min(cursor_.index, cursor_.previous_applied);
-  cursor_ = {index, index};
+  urgent_ = urgent;
+  installer_.SetUrgent(urgent);
   is_source_new_ = true;
 }
 
@@ -76,6 +84,10 @@ TimePoint CatchUp::Poll() {
     }
     state_ = State::kCopying;
   }
+  // The eviction may come at any time of a rebuild.
+  if (IsRebuilding(replica_.log) && MayJoinLog(replica_) && !std::exchange(has_tried_join_, true) &&
+      MayKeepFormerRecords(replica_))
+    StartJoin();
   const bool is_urgent = urgent_ || state_ == State::kJoiningLog;
   return reader_->RequestPage(cursor_, is_urgent ? PageReader::Priority::kUrgent : PageReader::ChoosePriority(replica_),
                               !is_urgent && AcceptsPayloads());
@@ -112,7 +124,8 @@ bool CatchUp::HandlePage(const CatchUpReply& page, const PackedPayloads& payload
     return false;
   }
 
-  RecordSourceState(page);
+  if (!page.records.empty()) copied_index_ = std::max(copied_index_, page.records.back().position.index);
+  is_checkpoint_current_ = false;
   verifier_.CollectUnlistedRecords(page);
   installer_.SetSkipPermit(GetSkipPermit());
   const RecordInstaller::Outcome outcome = installer_.InstallPage(page, payloads, verifier_.verify_only_index());
@@ -128,29 +141,50 @@ bool CatchUp::HandlePage(const CatchUpReply& page, const PackedPayloads& payload
   if (page.is_last && !HandleLastPage(page)) return false;
   KASKADE_COVER("catch-up: several pages");
   cursor_ = {page.records.empty() ? cursor_.index : page.records.back().position.index, page.snapshot.applied.index};
+  AddCheckpoint(page.snapshot);
   return true;
 }
 
-void CatchUp::RecordSourceState(const CatchUpReply& page) {
-  const GroupSnapshot& snapshot = page.snapshot;
+void CatchUp::AddCheckpoint(const GroupSnapshot& snapshot) {
   // A primary that has applied its no-op has no record past its applied index.
-  const bool has_applied_noop = GetTerm(snapshot.applied) == replica_.row().term;
-  source_state_ = {.applied_index = snapshot.applied.index,
-                   .last_request = snapshot.results.empty() ? LogPosition() : snapshot.results.back().position,
-                   .is_complete = has_applied_noop &&
-                                  replica_.context.map.HasVersion(ClusterVersion::kServersAfter030) &&
-                                  !snapshot.results.empty()};
+  if (GetTerm(snapshot.applied) != replica_.row().term || snapshot.results.empty() ||
+      !replica_.context.map.HasVersion(ClusterVersion::kServersAfter030))
+    return;
+  if (!checkpoints_.empty() && checkpoints_.back().applied_index == snapshot.applied.index) checkpoints_.pop_back();
+  checkpoints_.push_back(
+      {std::min(cursor_.index, snapshot.applied.index), snapshot.applied.index, snapshot.results.back().position});
+  is_checkpoint_current_ = true;
+}
+
+bool CatchUp::RewindToCheckpoint(LogIndex max_applied_index) {
+  const auto end = std::ranges::upper_bound(checkpoints_, max_applied_index, {}, &Checkpoint::applied_index);
+  if (end == checkpoints_.begin()) return false;
+  const Checkpoint& checkpoint = *std::prev(end);
+  // The next source is checked only for `last_request`, which must therefore prove the records of the later pages.
+  // A comparison of all records would keep what those pages did not list.
+  const bool has_later_pages = end != checkpoints_.end() || !is_checkpoint_current_;
+  if (has_later_pages && (copied_index_ > checkpoint.last_request.index || verifier_.IsUnproven())) return false;
+  // The reply to such a cursor has the term ends.
+  cursor_ = {checkpoint.index, checkpoint.index};
+  checkpoints_.erase(end, checkpoints_.end());
+  is_checkpoint_current_ = !has_later_pages;
+  return true;
 }
 
 // The earlier pages omit the records that their source had replaced, so the new one must have applied the same entries.
 bool CatchUp::AcceptNewSource(const CatchUpReply& page) {
   const GroupSnapshot& snapshot = page.snapshot;
-  const bool has_reached = snapshot.applied.index >= source_state_->applied_index;
-  if ((has_reached && FindRequestInHistory(snapshot, source_state_->last_request) == RequestPresence::kPresent) ||
+  const Checkpoint checkpoint = checkpoints_.back();
+  const bool has_reached = snapshot.applied.index >= checkpoint.applied_index;
+  if ((has_reached && FindRequestInHistory(snapshot, checkpoint.last_request) == RequestPresence::kPresent) ||
       KASKADE_PLANTED_BUG("resume_from_any_source")) {
     KASKADE_COVER("catch-up: continue in a new term");
     is_source_new_ = false;
     return true;
+  }
+  if (!has_reached && RewindToCheckpoint(snapshot.applied.index)) {
+    KASKADE_COVER("catch-up: repeat the pages that a new source is behind");
+    return false;
   }
   // The no-op commits those entries, unless that needs this member.
   const bool awaits_noop = !has_reached && GetTerm(snapshot.applied) != replica_.row().term && !replica_.IsVoter() &&
@@ -166,13 +200,19 @@ bool CatchUp::AcceptNewSource(const CatchUpReply& page) {
 
 void CatchUp::StartJoin() {
   state_ = State::kJoiningLog;
+  has_tried_join_ = true;
   StartPass(kEndOfLog);
 }
 
 // A copy with records joins only a history that contains them.
 void CatchUp::FinishJoin(const CatchUpReply& page) {
-  if (replica_.log.last().index != 0 || FindNewestRecord(replica_, 0)) {
-    const Verdict verdict = verifier_.VerifyPage(page);
+  if (!IsCopyEmpty(replica_)) {
+    Verdict verdict = verifier_.VerifyPage(page);
+    if (IsRebuilding(replica_.log)) {
+      KASKADE_COVER("catch-up: join the log in a rebuild");
+      if (!IsNewestRecordInHistory(replica_, page) && !KASKADE_PLANTED_BUG("join_with_unproven_rebuild"))
+        verdict = Verdict::kUnproven;
+    }
     if (verdict == Verdict::kDiverged) MarkDiverged(replica_);
     if (verdict != Verdict::kConsistent || !MayJoinLog(replica_) || !SecureTail(replica_, page.snapshot) ||
         page.snapshot.applied.index < FindHighestIndex(replica_)) {
@@ -264,7 +304,8 @@ bool CatchUp::AcceptsPayloads() const {
 
 void CatchUp::StartPass(LogIndex after_index) {
   cursor_ = {after_index, after_index};
-  source_state_.reset();
+  checkpoints_.clear();
+  is_source_new_ = false;
   installer_.StartPass();
 }
 
@@ -273,7 +314,8 @@ void CatchUp::StartPass(LogIndex after_index) {
 // records, and stays until the last page, since peering needs its position and its tail.
 void CatchUp::StartRebuild() {
   GroupLog& log = replica_.log;
-  if (!IsRebuilding(log) && !replica_.HasHistory()) WriteForkMark(replica_.context.store, replica_.group);
+  if (!IsRebuilding(log) && !replica_.HasHistory() && !IsCopyEmpty(replica_))
+    WriteForkMark(replica_.context.store, replica_.group);
   if (!KASKADE_PLANTED_BUG("rebuild_drops_own_tail")) installer_.KeepTailPayloads();
   if (!IsRebuilding(log) || (log.last().index != 0 && KASKADE_PLANTED_BUG("rebuild_drops_damaged_log"))) {
     log.GiveUpPosition();

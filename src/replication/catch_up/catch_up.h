@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "replication/catch_up/history_verifier.h"
 #include "replication/catch_up/page_reader.h"
 #include "replication/catch_up/record_installer.h"
@@ -25,8 +27,8 @@ class CatchUp {
 
   // Call at the end of the term. Returns whether it has progress to keep, and then allows only Resume.
   bool Suspend();
-  // Continues from the primary of a later term. Requires: the copy and its lineage are unchanged since Suspend.
-  void Resume(Member source, Incarnation source_incarnation);
+  // Continues from another source. Requires: the copy and its lineage are unchanged since Suspend.
+  void Resume(Member source, Incarnation source_incarnation, bool urgent);
 
   // Whether the new source cannot continue the earlier pages. Only a new CatchUp helps then.
   bool IsAbandoned() const { return state_ == State::kAbandoned; }
@@ -47,19 +49,26 @@ class CatchUp {
     kDone,
   };
 
-  // What the latest page of a pass has shown of its source.
-  struct SourceState {
+  // The pass can continue after `index` from any source that has applied `applied_index` and has `last_request`. No
+  // later entry has affected the pages through `index`.
+  struct Checkpoint {
+    LogIndex index = 0;
     LogIndex applied_index = 0;
     LogPosition last_request;
-    bool is_complete = false;  // No later entry than those has affected any page.
   };
+
+  // A follower learns of a commit a few round trips after its primary, and one round trip has up to 64 pages.
+  static constexpr size_t kMaxCheckpointCount = 256;
 
   // Both return false unless the next page of this pass follows `page`.
   bool HandlePage(const CatchUpReply& page, const PackedPayloads& payloads);
   bool HandleLastPage(const CatchUpReply& page);
   // Returns an empty permit if this copy may not become log-only.
   SkipPermit GetSkipPermit() const;
-  void RecordSourceState(const CatchUpReply& page);
+  // Call after a page with `snapshot` has advanced the cursor.
+  void AddCheckpoint(const GroupSnapshot& snapshot);
+  // Moves the cursor to the latest checkpoint through `max_applied_index`. Returns false if that is not possible.
+  bool RewindToCheckpoint(LogIndex max_applied_index);
   // For the first page after Resume. Returns whether it continues the earlier ones.
   bool AcceptNewSource(const CatchUpReply& page);
   void StartJoin();
@@ -75,13 +84,17 @@ class CatchUp {
   void Finish(GroupSnapshot snapshot);
 
   Replica& replica_;
-  const bool urgent_;
+  bool urgent_;
   std::optional<PageReader> reader_;  // Empty while it is suspended.
   HistoryVerifier verifier_{replica_};
   RecordInstaller installer_{replica_, urgent_};
   State state_ = State::kCopying;
   PageCursor cursor_;
-  std::optional<SourceState> source_state_;
+  // Of this pass, in ascending order.
+  boost::circular_buffer_space_optimized<Checkpoint> checkpoints_{kMaxCheckpointCount};
+  bool is_checkpoint_current_ = false;  // No page has followed the last checkpoint.
+  LogIndex copied_index_ = 0;           // The highest of any page.
+  bool has_tried_join_ = false;
   SkipPermit skip_permit_;
   // That of the latest page, if this was a last one, while a permit that covers the skipped records may follow.
   std::optional<GroupSnapshot> held_snapshot_;

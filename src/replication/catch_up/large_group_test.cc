@@ -196,6 +196,128 @@ TEST_F(LargeGroupTest, CopyOfANewMemberContinuesInEachTerm) {
   EXPECT_EQ(CountObjects(3), kKeyCount);
 }
 
+// Node 3 has copied half of the records as a new target.
+class UnfinishedCopyTest : public LargeGroupTest {
+ protected:
+  UnfinishedCopyTest() {
+    PutKeys("key");
+    cluster_.RunFor(5s);
+    LimitPages(kKeyCount / 2);
+    SetThirdTarget(3);
+    cluster_.RunFor(1s);
+    EXPECT_GT(CountObjects(3), kKeyCount / 4);
+    EXPECT_EQ(cluster_.GetStore(3).GetImage().FindGroup(0)->snapshot.lineage, kNoLineage);
+  }
+
+  void SetThirdTarget(NodeId node) {
+    cluster_.CommitEpoch([&](ClusterMap& map) {
+      map.groups[0].targets[2] = node;
+      map.groups[0].past_members = node == 3 ? std::vector<Member>() : std::vector{map.GetMember(3)};
+    });
+  }
+
+  void DeleteFirstKey() {
+    ASSERT_EQ(cluster_.Write(0, cluster_.MakeDelete("key0")).header.code, ReplyCode::kOk);
+    PutKeys("later", 3);
+    cluster_.RunFor(5s);
+    for (const NodeId node : {0, 1}) cluster_.GetStore(node).EraseRecord(0, "key0");  // A store purges lazily.
+  }
+
+  void ExpectWholeCopy() {
+    cluster_.SetFilter({});
+    cluster_.RunFor(20s);
+    EXPECT_TRUE(IsVoter(3) && !IsLogOnly(3));
+    EXPECT_EQ(CountObjects(3), CountObjects(0));
+  }
+};
+
+TEST_F(UnfinishedCopyTest, VotesAtOnceAsAStandInAndErasesItsReplacedRecords) {
+  SetThirdTarget(2);
+  DeleteFirstKey();
+  Evict(2);
+  LimitPages(2);
+  SetStandIn(3);
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(IsVoter(3) && IsLogOnly(3));
+  ExpectWholeCopy();
+  EXPECT_FALSE(cluster_.GetStore(3).Lookup(0, "key0"));
+}
+
+TEST_F(UnfinishedCopyTest, VotesAtOnceAsTheSuccessorOfAnEvictedVoter) {
+  Evict(2);
+  LimitPages(2);
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(IsVoter(3) && IsLogOnly(3));
+  ExpectWholeCopy();
+  EXPECT_EQ(cluster_.GetStore(3).GetMissingCount(0), 0);
+}
+
+TEST_F(UnfinishedCopyTest, IsRebuiltIfItsNewestRecordIsOfAnotherHistory) {
+  ObjectRecord forked = cluster_.GetStore(0).Lookup(0, "key199")->record;
+  forked.key = "forked";
+  forked.kind = EntryKind::kDelete;
+  --forked.position.term;
+  cluster_.GetStore(3).InstallRecord(0, forked, /*replace_newer=*/false);
+  Evict(2);
+  LimitPages(5);
+  cluster_.RunFor(5s);
+  EXPECT_FALSE(IsVoter(3) || IsLogOnly(3));
+  ExpectWholeCopy();
+}
+
+TEST_F(LargeGroupTest, EmptyTargetVotesAtOnceInPlaceOfAnEvictedVoter) {
+  PutKeys("key");
+  Evict(2);
+  LimitPages(2);
+  cluster_.CommitEpoch([](ClusterMap& map) { map.groups[0].targets[2] = 3; });
+  cluster_.RunFor(kShortWait);
+  EXPECT_TRUE(IsVoter(3) && IsLogOnly(3));
+}
+
+TEST_F(LaggingVoterTest, ContinuesItsCatchUpAfterEachBallotThatItWins) {
+  cluster_.SetMonitored(false);
+  size_t page_budget = 0;
+  cluster_.SetFilter([&](NodeId, NodeId, const Message& message) {
+    if (!std::holds_alternative<CatchUpRequest>(message) && !std::holds_alternative<RefillRequest>(message) &&
+        !std::holds_alternative<CatchUpSeriesRequest>(message))
+      return false;
+    if (page_budget == 0) return true;
+    --page_budget;
+    return false;
+  });
+  for (int round = 0; round < 8 && CountObjects(1) < kKeyCount; ++round) {
+    cluster_.Appoint(0);
+    page_budget = kKeyCount / 4;
+    cluster_.RunFor(3s);
+    const uint64_t takeover_count = cluster_.GetCounter(1, "takeovers");
+    cluster_.StartTakeover(2, 0, 1);
+    cluster_.RunFor(kShortWait);
+    ASSERT_GT(cluster_.GetCounter(1, "takeovers"), takeover_count);
+  }
+  EXPECT_GE(CountObjects(1), kKeyCount);
+}
+
+// Node 2 has yet to apply the overwrite of `key`, for which the later pages have omitted that key.
+TEST_F(LargeGroupTest, CopyRepeatsOnlyThePagesThatANewSourceIsBehind) {
+  cluster_.Isolate(1);
+  PutKeys("key");
+  LimitPages(kKeyCount / 2);
+  cluster_.Heal();
+  cluster_.RunFor(5s);
+  ASSERT_GT(CountObjects(1), kKeyCount / 4);
+  const std::string key = fmt::format("key{}", CountObjects(1) + 1);
+  Put(cluster_, key, "newer");
+  LimitPages(5);
+  cluster_.RunFor(1s);
+  ASSERT_FALSE(cluster_.GetStore(1).Lookup(0, key));
+  cluster_.Isolate(0);
+  LimitPages(3 * kKeyCount / 4);
+  cluster_.Appoint(1);
+  cluster_.RunFor(3s);
+  EXPECT_EQ(cluster_.Read(1, key), "newer");
+  EXPECT_EQ(CountObjects(1), kKeyCount);
+}
+
 // The first pages omit key0, whose newer record only the old primary has applied.
 TEST_F(LargeGroupTest, CopyDoesNotContinueFromASourceThatHasAppliedLess) {
   PutKeys("key");

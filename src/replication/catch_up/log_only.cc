@@ -8,6 +8,7 @@
 #include "replication/membership/release_check.h"
 #include "store/group_mark.h"
 #include "store/reserved_groups.h"
+#include "store/unproven_versions.h"
 
 namespace kaskade {
 namespace {
@@ -30,16 +31,36 @@ void InstallLogOnlySnapshot(Replica& replica, const LogOnlyState& state, const G
   SaveLogOnlyState(replica);
 }
 
+// The monitors name no stand-in for an evicted voter that is no target. Only one target takes that role, so that a
+// voter change leaves two whole copies.
+bool IsSuccessorOfEvictedVoter(const Replica& replica) {
+  const NodeContext& context = replica.context;
+  const ClusterMap& map = context.map;
+  const GroupRow& row = replica.row();
+  if (row.voters.size() == kReplicaCount || row.stand_in != kNoNode || !IsQuorum(map.CountLiveVoters(row)))
+    return false;
+  const auto is_evicted = [&](NodeId node) { return map.GetNode(node).evicted; };
+  const auto learner =
+      std::ranges::find_if(row.targets, [&](NodeId node) { return map.GetNode(node).up && !map.IsVoter(row, node); });
+  return learner != row.targets.end() && *learner == context.self.node &&
+         std::ranges::any_of(row.past_members, is_evicted, &Member::node) &&
+         std::ranges::none_of(row.targets, is_evicted) && context.store.GetSpaceState() == SpaceState::kNormal &&
+         map.HasVersion(ClusterVersion::kServersAfter030);
+}
+
 }  // namespace
 
 bool MayJoinLog(const Replica& replica) {
   const NodeContext& context = replica.context;
-  return replica.row().stand_in == context.self.node && !replica.IsVoter() && !IsRebuilding(replica.log) &&
+  return (replica.row().stand_in == context.self.node || IsSuccessorOfEvictedVoter(replica)) && !replica.IsVoter() &&
          context.map.HasVersion(ClusterVersion::kUpgradedServers);
 }
 
 bool MayKeepFormerRecords(const Replica& replica) {
-  return replica.HasHistory() && replica.context.map.HasVersion(ClusterVersion::kServersAfter030);
+  if (!replica.context.map.HasVersion(ClusterVersion::kServersAfter030)) return false;
+  return replica.HasHistory() ||
+         (replica.log.lineage() == kNoLineage && replica.log.CopyUnappliedEntries().empty() &&
+          !MayHoldForkedWrites(replica) && ScanUnprovenVersions(replica.context.store, replica.group, 0, 1).empty());
 }
 
 void JoinLog(Replica& replica, const GroupSnapshot& snapshot) {

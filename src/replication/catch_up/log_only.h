@@ -29,8 +29,10 @@ struct LogOnlyState {
   Extension<LogIndex> former_index;
 };
 
-// Whether `replica` is a stand-in that does not vote yet. Unless its copy is empty, it also needs MayKeepFormerRecords.
+// Whether `replica` is the learner that is to replace an evicted voter: the stand-in, or else a new target. Unless its
+// copy is empty, it also needs MayKeepFormerRecords.
 bool MayJoinLog(const Replica& replica);
+// Also true for an unfinished rebuild that has nothing to quarantine if its newest record is of the group's history.
 bool MayKeepFormerRecords(const Replica& replica);
 // Makes it a log-only copy at `snapshot`, which has its results.
 void JoinLog(Replica& replica, const GroupSnapshot& snapshot);

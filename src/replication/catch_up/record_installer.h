@@ -41,6 +41,7 @@ class RecordInstaller {
   Outcome ContinueErasure();
   // Call before the log gives up its position. After rule X, its tail may hold the last copy of a payload.
   void KeepTailPayloads() { dropped_tail_ = replica_.log.CopyUnappliedEntries(); }
+  void SetUrgent(bool urgent) { urgent_ = urgent; }
   void StartPass() { last_skipped_.reset(); }
   // The space for urgent puts is then kept for the records after `permit.index`.
   void SetSkipPermit(const SkipPermit& permit) { skip_permit_ = permit; }
@@ -82,7 +83,7 @@ class RecordInstaller {
   void ApplyBlobRelease(const ObjectRecord& record);
 
   Replica& replica_;
-  const bool urgent_;
+  bool urgent_;
   std::optional<LogPosition> last_skipped_;  // The highest of this pass.
   SkipPermit skip_permit_;
   LogIndex purge_limit_ = 0;

@@ -20,11 +20,30 @@ constexpr uint32_t kMaxUnansweredRounds = 5;
 
 }  // namespace
 
-Peering::Peering(Replica& replica) : replica_(replica), start_time_(replica.now()), next_request_time_(start_time_) {
+Peering::Peering(Replica& replica, std::unique_ptr<CatchUp> suspended_catch_up)
+    : replica_(replica), start_time_(replica.now()), next_request_time_(start_time_) {
+  // A copy without history may adopt its lineage at any time.
+  if (had_history_) suspended_catch_up_ = std::move(suspended_catch_up);
   KASKADE_CHECK(replica.row().primary == replica.context.self);
   if (!replica_.IsTrusted() && !KASKADE_PLANTED_BUG("ignore_own_lost_copy"))
     untrusted_voters_.push_back(replica_.context.self);
   ++replica_.context.counters.peerings;
+}
+
+std::unique_ptr<CatchUp> Peering::TakeCatchUp() {
+  SuspendCatchUp();
+  return std::move(suspended_catch_up_);
+}
+
+void Peering::StartCatchUp(Member source, Incarnation source_incarnation) {
+  catch_up_ = std::move(suspended_catch_up_);
+  if (catch_up_) return catch_up_->Resume(source, source_incarnation, /*urgent=*/true);
+  catch_up_ = std::make_unique<CatchUp>(replica_, source, source_incarnation, /*urgent=*/true);
+}
+
+void Peering::SuspendCatchUp() {
+  if (std::unique_ptr<CatchUp> catch_up = std::move(catch_up_); catch_up && catch_up->Suspend())
+    suspended_catch_up_ = std::move(catch_up);
 }
 
 void Peering::HandleReport(Report&& report) {
@@ -63,6 +82,7 @@ void Peering::HandleReport(Report&& report) {
 void Peering::HandleCatchUpReply(const CatchUpReply& reply) {
   if (!catch_up_) return;
   catch_up_->HandleReply(reply);
+  if (catch_up_->IsAbandoned()) StartCatchUp(catch_up_->source(), catch_up_->source_incarnation());
   if (reply.header.sender != source_) return;
   unanswered_round_count_ = 0;
   next_request_time_ = replica_.now() + replica_.options().resend_interval;
@@ -123,7 +143,7 @@ bool Peering::AdoptLog() {
       if (StartRound()) RequestFromSource(catch_up_->source_incarnation(), std::nullopt, /*with_row=*/true);
       return false;
     }
-    catch_up_.reset();
+    SuspendCatchUp();
     next_request_time_ = replica_.now();
   }
   while (HasBlockingSet()) {
@@ -135,6 +155,8 @@ bool Peering::AdoptLog() {
         best == reports_.end() ||
         (KASKADE_PLANTED_BUG("adopt_longest_log") ? best->last.index <= log.last().index : best->last <= log.last());
     const std::optional<ObjectRecord> copied_record = FindCopiedRecord(replica_);
+    // Only FetchTail leaves the copy unchanged.
+    std::unique_ptr<CatchUp> suspended_catch_up = std::move(suspended_catch_up_);
     if (replica_.HasHistory() && !own_log_is_best &&
         (ContradictsCommits(log, copied_record, best->tail_previous, best->tail) ||
          ContradictsCommits(log, copied_record, best->last))) {
@@ -143,6 +165,7 @@ bool Peering::AdoptLog() {
     }
     if (replica_.HasHistory() && !own_log_is_best && log.Matches(best->tail_previous)) {
       KASKADE_COVER("peering: adopt another member's tail");
+      suspended_catch_up.reset();
       if (!MergeTail(*best)) return false;
     }
     if (replica_.HasHistory() && (own_log_is_best || log.Matches(best->last))) {
@@ -153,6 +176,7 @@ bool Peering::AdoptLog() {
       CommitProvenEntries();
       return true;
     }
+    suspended_catch_up_ = std::move(suspended_catch_up);
     if (replica_.IsRunning(best->header.sender, best->header.sender_incarnation)) {
       FetchTail(*best);
       return false;
@@ -199,7 +223,7 @@ void Peering::DropSilentSource() {
   Report report = std::move(*found);
   reports_.erase(found);
   if (!HasBlockingSet()) return reports_.push_back(std::move(report));
-  catch_up_.reset();
+  SuspendCatchUp();
   unanswered_round_count_ = 0;
   next_request_time_ = replica_.now();
 }
@@ -424,7 +448,7 @@ void Peering::FetchTail(const Report& newest) {
   if (!lacks_row &&
       (whole_source != nullptr || !replica_.HasHistory() || (!tail_matches && best.tail_starts_at_base))) {
     KASKADE_COVER("peering: catch up from a voter");
-    catch_up_.emplace(replica_, best.header.sender, best.header.sender_incarnation, /*urgent=*/true);
+    StartCatchUp(best.header.sender, best.header.sender_incarnation);
     RequestMissingReports(/*is_first_request=*/true);  // For FindBetterPrimary.
     next_request_time_ = replica_.now() + replica_.options().resend_interval;
     return;

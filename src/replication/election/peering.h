@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,14 +16,18 @@ namespace kaskade {
 // of its own, since the voters push their reports. ClusterSettings::serial_steps adds the exchanges of classic peering.
 class Peering {
  public:
-  explicit Peering(Replica& replica);
+  // `suspended_catch_up` is from TakeCatchUp of the previous role, if that was of the same lineage.
+  Peering(Replica& replica, std::unique_ptr<CatchUp> suspended_catch_up);
+
+  // Call at the end of the role. Returns null unless a catch-up has progress to keep.
+  std::unique_ptr<CatchUp> TakeCatchUp();
 
   void HandleReport(Report&& report);
   void HandleCatchUpReply(const CatchUpReply& reply);
   TimePoint Poll();
 
   bool IsDone() const { return step_ == Step::kDone; }
-  bool IsCatchingUp() const { return catch_up_.has_value(); }
+  bool IsCatchingUp() const { return catch_up_ != nullptr; }
   // Whether its catch-up cannot finish until the store has more space.
   bool LacksSpace() const { return catch_up_ && catch_up_->has_skipped_records(); }
   const std::vector<Report>& reports() const { return reports_; }
@@ -77,6 +82,8 @@ class Peering {
   // Returns a report whose sender can supply the records that this member and the log-only sender of `best` lack.
   const Report* FindWholeSource(const Report& best) const;
   void FetchTail(const Report& newest);
+  void StartCatchUp(Member source, Incarnation source_incarnation);
+  void SuspendCatchUp();
   void RequestMissingReports(bool is_first_request);
   // Asks `source_` for its report in this round. If it has not answered the previous one, asks the other voters too.
   void RequestFromSource(Incarnation incarnation, std::optional<LogIndex> tail_after, bool with_row);
@@ -108,7 +115,8 @@ class Peering {
   VoterSet awaited_holders_;             // The voters that may hold the payload of a damaged entry.
   Member source_;                        // The voter from which FetchTail last fetched.
   uint32_t unanswered_round_count_ = 0;  // Requests to `source_` since its latest answer.
-  std::optional<CatchUp> catch_up_;
+  std::unique_ptr<CatchUp> catch_up_;
+  std::unique_ptr<CatchUp> suspended_catch_up_;  // Any other change of the copy drops it.
   ValueRetainer retainer_{replica_, [this](LogEntry copy) { AppendRetainedValue(std::move(copy)); }};
 };
 

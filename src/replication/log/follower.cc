@@ -140,7 +140,7 @@ void Follower::HandleAppend(Append& append) {
 void Follower::StartCatchUp() {
   const Member primary = replica_.row().primary;
   catch_up_ = std::move(suspended_catch_up_);
-  if (catch_up_) return catch_up_->Resume(primary, primary_incarnation_);
+  if (catch_up_) return catch_up_->Resume(primary, primary_incarnation_, /*urgent=*/false);
   catch_up_ = std::make_unique<CatchUp>(replica_, primary, primary_incarnation_, /*urgent=*/false);
 }
 

@@ -164,6 +164,8 @@ DropGuard::DropGuard(Replica& replica, const CatchUpReply& first_page)
     return is_contained;
   };
   const std::optional<ObjectRecord> newest = FindNewestRecord(replica, 0);
+  // The first pages add records of another history, long before the pass reaches this one.
+  if (newest) DetectFork(*newest);
   if (!newest || match_record(*newest)) {
     // An unfinished rebuild has records of two histories.
     are_records_contained_ =
@@ -203,15 +205,23 @@ bool DropGuard::SecureUnprovenVersions(LogIndex after_index, LogIndex through_in
   });
 }
 
-bool DropGuard::SecureRecord(const ObjectRecord& record) {
-  const RequestPresence presence = FindVersion(record.position);
-  if (are_records_contained_ || presence == RequestPresence::kPresent) return true;
-  // An applied request was committed, so its absence proves a fork, which the tail then belongs to as well.
-  if (presence == RequestPresence::kAbsent && !IsRetainedKey(record.key) &&
+// An applied request was committed, so its absence proves a fork, which the tail then belongs to as well.
+void DropGuard::DetectFork(const ObjectRecord& record) {
+  if (FindVersion(record.position) == RequestPresence::kAbsent && !IsRetainedKey(record.key) &&
       !std::exchange(may_hold_forked_writes_, true))
     WriteForkMark(replica_.context.store, replica_.group);
+}
+
+bool DropGuard::SecureRecord(const ObjectRecord& record) {
+  if (are_records_contained_ || FindVersion(record.position) == RequestPresence::kPresent) return true;
+  DetectFork(record);
   return replica_.context.quarantine.SecureVersion(
       replica_.group, record, may_hold_forked_writes_ ? QuarantineCause::kForked : QuarantineCause::kTruncated);
+}
+
+bool IsNewestRecordInHistory(const Replica& replica, const CatchUpReply& page) {
+  const std::optional<ObjectRecord> newest = FindNewestRecord(replica, 0);
+  return !newest || FindVersionInHistory(GetSourceHistory(page), newest->position) == RequestPresence::kPresent;
 }
 
 bool SecureTail(Replica& replica, const GroupSnapshot& source) {

@@ -44,6 +44,7 @@ class DropGuard {
  private:
   // kPresent also for a position that `matched_index_` proves.
   RequestPresence FindVersion(LogPosition position) const;
+  void DetectFork(const ObjectRecord& record);
 
   Replica& replica_;
   const GroupSnapshot source_;
@@ -52,6 +53,10 @@ class DropGuard {
   LogIndex matched_index_ = 0;
   bool are_records_contained_ = false;
 };
+
+// Whether the history of the source of `page`, a first or last one, has the newest record of `replica`. For an
+// unfinished rebuild without a fork mark, that proves the older records too: each pass has checked its source so.
+bool IsNewestRecordInHistory(const Replica& replica, const CatchUpReply& page);
 
 // Secures the unapplied entries of `replica` that the history of `source`, which has its term ends, does not contain.
 bool SecureTail(Replica& replica, const GroupSnapshot& source);
