@@ -10,6 +10,10 @@ A payload counts with 1/16 of its size, since garbage collection leaves up to 1/
 The same function divides the rest of the reserve. A `.reclaim` put with a payload, such as a lifecycle rule, used to end at half of the reserve, where the empty ones went on to 1/8. So delete markers would have locked out the rule
 that removes them. Markers now have the value `bulk` and end at 1/2, and the others end at 1/8, with or without a payload.
 
+**A regression of the fix**, found by an independent model tester: after `--capacity-bytes` was lowered below the used bytes, an S3 delete by ID gave 507, since its pointer copies the metadata of the promoted version.
+A delete that copies a record whose version it requires now passes that limit while the file systems have space. On a file system that is really full, those deletes share 3/4 of the reserve. Admitting more had left 0 bytes free in 6 of 6 runs,
+and a pointer without the metadata would make gateways of 0.3.0 serve the object without it. Deleting the older version first always works.
+
 **Cost.** One more check of the credits for each delete, and lookups of prefetched records only below a quarter of the reserve.
 
 **Tests.** `FullDiskTest`.

@@ -69,6 +69,25 @@ TEST_P(FullDiskTest, DeleteThatAddsMoreThanItRemovesGetsNoReserve) {
   EXPECT_EQ(delete_with_side_put(50), ReplyCode::kOk);
 }
 
+TEST_P(FullDiskTest, DeleteThatCopiesARecordIsLimitedOnlyByTheFileSystems) {
+  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.SetVersion(ClusterVersion::kUpgradedClients); });
+  const auto make_key = [](const char* name) { return MakeRoutedKey(name, GetKeyHash("record")); };
+  const Version version = cluster_.Write(0, MakeRecord(make_key("older"), 600, {Condition::Kind::kAbsent})).position;
+  const auto delete_with_copy = [&](uint64_t follower_bytes) {
+    for (NodeId node = 0; node < 3; ++node) {
+      cluster_.GetStore(node).DenyCredit(SpaceUse::kUrgent);
+      cluster_.GetStore(node).SetAvailableBytes(node == 0 ? uint64_t{1} << 40 : follower_bytes);
+    }
+    cluster_.RunFor(2s);
+    WriteRequest request = cluster_.MakeDelete("record");
+    request.batch = WriteBatch{.conditions = {{make_key("older"), KeyCondition::Kind::kVersionEquals, version}},
+                               .side_writes = {{EntryKind::kPut, make_key("pointer"), std::string(600, 'x')}}};
+    return cluster_.Write(0, request).header.code;
+  };
+  EXPECT_EQ(delete_with_copy(1 << 20), ReplyCode::kNoSpace);
+  EXPECT_EQ(delete_with_copy(uint64_t{1} << 40), ReplyCode::kOk);
+}
+
 TEST_P(FullDiskTest, AdmitsThemOnlyWhileRecordsHaveCredit) {
   const Condition absent{Condition::Kind::kAbsent};
   EXPECT_EQ(cluster_.Write(0, MakeRecord("new", 1000, absent)).header.code, ReplyCode::kOk);

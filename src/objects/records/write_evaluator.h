@@ -39,6 +39,8 @@ class WriteEvaluator {
   // Returns a delete of `request.key`, without a position.
   ObjectRecord MakeTombstone(const WriteRequest& request);
 
+  const Replica& replica() const { return replica_; }
+
  private:
   bool IsConditionTrue(const KeyCondition& condition, std::string_view key) const;
   bool IsUnchangedSince(const std::optional<ObjectRecord>& record, Version version) const;

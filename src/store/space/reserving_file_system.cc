@@ -168,7 +168,9 @@ void ReservingFileSystem::ResizeReserve(uint64_t size, bool holds_inodes) {
   file_bytes_ = reserve_file_->GetSize();
   GrowReserve(std::min(size, file_bytes_ + kMaxGrowthBytes));
   released_bytes_ = std::min(released_bytes_.load(), SubtractOrZero(size, file_bytes_));
-  if (file_bytes_ >= size) is_at_quota_ = false;
+  // Without free blocks, the file system's own count is right.
+  if (file_bytes_ >= size || base_.GetSpace(layout_.directory).available_bytes < kMaxMetadataBytes)
+    is_at_quota_ = false;
 }
 
 void ReservingFileSystem::GrowReserve(uint64_t size) {

@@ -30,6 +30,7 @@ constexpr double kHeadroomCheckpointCount = 10;
 constexpr Duration kHeadroomHalfLife = 20s;
 constexpr Duration kNoSpaceHoldTime = 1s;
 constexpr Duration kQuotaHoldTime = 1h;
+constexpr uint64_t kMaxBurstBytes = 80 * kMebibyte;  // Of the journal in memory, after which no use has credit.
 constexpr Duration kPauseHoldTime = 1s;
 constexpr uint64_t kMinMaintenanceBytes = 2 * kMebibyte;  // Unless the store is tiny.
 constexpr uint64_t kMinSalvageBytes = 6 * kMebibyte;
@@ -77,11 +78,15 @@ uint64_t SpaceMonitor::GetCredit(SpaceUse use) const {
   // Unlike the capacity, the end of the file system cannot be passed. Its last bytes are for no-ops.
   constexpr uint64_t kJournalBytes = ReservingFileSystem::kJournalBytes;
   const uint64_t kept_bytes = use == SpaceUse::kDelete ? kJournalBytes / 2 : kJournalBytes * 3 / 2;
-  const int64_t free_bytes = GetFreeBytes() - static_cast<int64_t>(use == SpaceUse::kRetention ? 0 : uncertain_bytes_);
-  const uint64_t bytes = std::min(ComputeCredit(use, free_bytes, reserve_bytes_, maintenance_bytes_),
+  const uint64_t bytes = std::min(ComputeCredit(use, GetFreeBytes(), reserve_bytes_, maintenance_bytes_),
                                   SubtractOrZero(disk_available_bytes_, CountUnmeasuredBytes() + kept_bytes));
   // The merge that drops the purged tombstones may need that much.
   return use == SpaceUse::kRetention ? SubtractOrZero(bytes, state_.index.directory().file_bytes()) : bytes;
+}
+
+// The next failure at a quota comes without warning, and the file must then pay for all that waits for the disk.
+uint64_t SpaceMonitor::GetMaxReserveFileBytes() const {
+  return maintenance_bytes_ + (has_quota_ ? 2 * reserve_bytes_ + kMaxBurstBytes : reserve_bytes_ * 3 / 4);
 }
 
 int64_t SpaceMonitor::ComputePauseLevel() const {
@@ -201,12 +206,9 @@ void SpaceMonitor::MeasureSpace(TimePoint now) {
   // A store that has only its reserve file is full, however large that is.
   const uint64_t surplus_bytes = SubtractOrZero(context.file_system.reserve_bytes(), GetMaxReserveFileBytes());
   free_bytes_ = static_cast<int64_t>(disk_available_bytes_ - maintenance_bytes_ - surplus_bytes);
-  const uint64_t unreserved_bytes = SubtractOrZero(disk.available_bytes, context.file_system.reserve_bytes());
-  const int64_t certain_bytes = free_bytes_ - static_cast<int64_t>(has_quota_ ? unreserved_bytes : 0);
   if (capacity_bytes < disk.total_bytes) {
     free_bytes_ = std::min(free_bytes_, static_cast<int64_t>(capacity_bytes - used_bytes_));
   }
-  uncertain_bytes_ = std::max<int64_t>(free_bytes_ - certain_bytes, 0);
   free_bytes_ -= static_cast<int64_t>(state_.CountPendingIndexBytes());
   available_bytes_ = std::max<int64_t>(free_bytes_, 0);
   pause_level_ = std::max(pause_level_, ComputePauseLevel());
@@ -251,6 +253,7 @@ void SpaceMonitor::UpdateSpaceState(TimePoint now) {
   measured_no_space_count_ = file_system.no_space_count();
   const uint64_t quota_error_count = file_system.quota_error_count();
   if (std::exchange(measured_quota_error_count_, quota_error_count) != quota_error_count &&
+      !file_system.is_at_quota() &&
       SubtractOrZero(disk_available_bytes_, maintenance_bytes_ + state_.context.spare_segments.bytes()) >
           2 * reserve_bytes_ + usage_.freeing_bytes) {
     no_space_end_time_ = now + kNoSpaceHoldTime;

@@ -78,10 +78,7 @@ class SpaceMonitor {
   // `available_bytes` at this moment. Negative if the maintenance reserve is in use or the capacity is exceeded.
   int64_t GetFreeBytes() const;
   int64_t GetFloorBytes() const { return static_cast<int64_t>(reserve_bytes_ / 4); }
-  // Under a quota it also holds the credit of new payloads.
-  uint64_t GetMaxReserveFileBytes() const {
-    return maintenance_bytes_ + (has_quota_ ? 2 * reserve_bytes_ : reserve_bytes_ * 3 / 4);
-  }
+  uint64_t GetMaxReserveFileBytes() const;
   // Returns the free bytes at which the writes that start now must wait for the background work.
   int64_t ComputePauseLevel() const;
   void MeasureWriteRate(TimePoint now);
@@ -105,8 +102,7 @@ class SpaceMonitor {
   uint64_t measured_quota_error_count_ = 0;
   TimePoint no_space_end_time_;  // Until then, the store is full because a write has failed.
   TimePoint quota_end_time_;
-  bool has_quota_ = false;        // The store has recently been at a quota, and may be close to it.
-  uint64_t uncertain_bytes_ = 0;  // The part of `free_bytes_` that this quota may refuse.
+  bool has_quota_ = false;  // The store has recently been at a quota, and may be close to it.
   Generation measured_generation_ = 0;
   uint64_t measured_segment_bytes_ = 0;              // SegmentTable::written_bytes.
   uint64_t measured_index_bytes_ = 0;                // StoreState::accepted_index_bytes.

@@ -196,9 +196,20 @@ TEST_F(SpaceTest, PutsStayRefusedAtAQuotaAndDeletesEndThat) {
     store_.SkipTime(2s);
     while (std::chrono::steady_clock::now() < end_time) store_.Poll();
   }
-  EXPECT_GT(key_count * kPayloadSize, 16 << 20);
+  EXPECT_GT(key_count * kPayloadSize, 18 << 20);
   EXPECT_GT(*GetFileSize(GetLayout().reserve()), 2 << 20);
   ExpectDeletesToFreeSpace(key_count);
+}
+
+TEST_F(SpaceTest, RaisedQuotaGivesItsWholeCredit) {
+  const auto file_system = std::make_shared<SmallFileSystem>(options_.directory);
+  file_system->hides_failures = true;
+  file_system->total_bytes = 8 << 20;
+  options_.file_system = file_system;
+  Reopen();
+  FillUntilFull();
+  file_system->total_bytes = 500 << 20;
+  EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetCredit(SpaceUse::kNewPayload) > (256 << 20); }));
 }
 
 // The other program takes all free space before half of the store's allocations, also before those that it repeats.
