@@ -19,15 +19,14 @@ def start_without_gateway(start_cluster):
 
 
 def upload_part_without_record(cluster, s3):
-    """Returns the upload's ID. A command line cannot name a record whose hash has a zero byte."""
+    """Returns the upload's ID. `ls` escapes some bytes of a record's hash, and `rm` then misses the record."""
     for index in range(100):
         upload, _ = start_upload(s3, "clips", f"orphan-{index}", [b"orphan"])
         record_key = cluster.run("ls", format_routed_prefix("a")).stdout[:-1]
-        if b"\0" not in record_key:
-            cluster.run("rm", os.fsdecode(record_key))
+        if cluster.run("rm", os.fsdecode(record_key), check=False).returncode == 0:
             return upload["UploadId"]
         s3.abort_multipart_upload(**upload)
-    raise AssertionError("each of 100 hashes has a zero byte")
+    raise AssertionError("`rm` has missed the records of 100 uploads")
 
 
 def test_part_without_a_record_is_deleted_in_a_later_term(start_cluster):

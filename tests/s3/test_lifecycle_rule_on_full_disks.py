@@ -10,7 +10,8 @@ from s3.recovery import enable_versioning, put_parts
 from s3.test_lifecycle import list_keys
 
 RULE = {"ID": "rule", "Status": "Enabled", "Filter": {"Prefix": ""}, "Expiration": {"Days": 1}}
-SIZES_WITHIN_RESERVE = (MIB // 4, 100)  # The last chunk may exceed the credit, and this reserve has only 1 MiB.
+# Both are inline: the last chunk of a blob may exceed its credit, and this reserve has only 1 MiB.
+SIZES_WITHIN_RESERVE = (60_000, 100)
 
 
 def fill_bucket(s3, size):
