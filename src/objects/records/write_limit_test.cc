@@ -124,6 +124,13 @@ TEST_F(WriteLimitTest, PrimaryThatCannotCatchUpHandsOverWithoutMonitors) {
   EXPECT_EQ(Put("new"), ReplyCode::kOk);
 }
 
+TEST_F(WriteLimitTest, PrimaryWithHungDiskHandsOverWithoutMonitors) {
+  cluster_.SetMonitored(false);
+  cluster_.GetStore(0).SetSyncTimes(/*pending_sync_time=*/GroupOptions().hung_disk_timeout, /*last_sync_time=*/{});
+  cluster_.RunFor(2s);
+  EXPECT_EQ(cluster_.Write(1, cluster_.MakePut("new", "value")).header.code, ReplyCode::kOk);
+}
+
 TEST_F(WriteLimitTest, PrimaryThatCannotCatchUpAsksForAnother) {
   AppointFullVoterThatIsBehind();
   ASSERT_THAT(cluster_.GetTermRequests(), testing::Not(testing::IsEmpty()));
