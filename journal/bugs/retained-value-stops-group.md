@@ -1,14 +1,18 @@
-# A full or throttled primary stops its group to retain a value
+**Test.** The tests with full disks and a throttle in `tests/promises/test_lost_write.py`.
 
-**Found by** an independent model tester, by reading.
+## While every voter is full
 
-**Symptom.** After a write had lost its only payload, no key of the group was readable if the peering primary's disk was full, or if it lacked the previous value while `throttle` was low. Both repeat on real processes.
+**Symptom.** The group still served nothing until one had space. That also followed a mere power cut or rollback, if the primary lacked a blob that the other voters held.
 
-**Causes.** The monitors moved a full primary only to a voter that it listed as current, and a peering primary lists none. The pull of the previous value was paced like any recovery.
+**Cause.** The copy needed the credit of payloads. Going on without it would destroy the acknowledged value, and a read needs the term's first entry, which commits the lost write.
 
-**Fix.** A full primary that peers is replaced by any live voter with space. The pull of a blob that peering waits for is not paced. It remains a recovery, which assembles a blob from damaged copies: treating it as a copy for a
-write would have given up such a value as lost. An inline value is one request, and still waits for its turn at the source.
+**Fix.** The commit frees the value that was copied, so the copy now has the credit of deletes, of which it may take half. A primary that cannot copy, and only lacks the write's blob, asks the other voters for that blob, and goes on once one has it.
 
-**Open.** While every voter is full, the group still serves nothing until one has space. Going on without the copy would destroy the acknowledged value, and a read needs the term's first entry, which commits the lost write.
+**Rejected: retaining by reference,** which needs no space and no read. For a blob, the entry could share it as a move does. But the lost write precedes that entry, and frees the blob on each member that applies the two in separate steps, as a catch-up does.
+That member may be the only holder. An inline payload is also found by its key, in garbage collection, sorting and salvage.
 
-**Test.** The tests with full disks and a throttle in `tests/promises/test_lost_write.py`; the open case is expected to fail.
+**Open.** A value over half of the reserve file still waits if all file systems are full: on a store that fills its disk, that is over about 0.9% of the disk. So does a value that is unreadable on every holder.
+
+**Cost.** A full store passes its configured capacity by the size of the value until the commit. No request's path changed.
+
+**Tests.** `test_other_keys_are_readable_with_full_disks`, `test_absent_blob_on_full_disks.py`, `test_lost_write_on_full_file_systems.py` and `RetainedValueTest`.

@@ -151,6 +151,7 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                         [&](BlobRequest& request) { staged_blobs_.HandleRequest(request); },
                         [&](BlobReply& reply) {
                           if (primary_) primary_->writer.HandleBlobReply(reply);
+                          if (peering_) peering_->HandleBlobReply(reply);
                         },
                         [&](CopyRequest& request) { copy_reporter_.HandleRequest(request); },
                         [&](CopyReply& reply) {

@@ -280,8 +280,12 @@ class Store {
 
   // Adds those bytes of the verified `chunk` that lie past the staged size, and calls `done` when they are written.
   // Two senders may stage the same blob at once. Requires: `offset <= GetStagedSize(group, blob)`.
-  virtual void StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
-                          std::function<void(Status)> done) = 0;
+  void StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk, std::function<void(Status)> done) {
+    StageChunkFor(SpaceUse::kPayload, group, blob, offset, std::move(chunk), std::move(done));
+  }
+  // Like StageChunk, but yields kNoSpace only without credit for `use`.
+  virtual void StageChunkFor(SpaceUse use, GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
+                             std::function<void(Status)> done) = 0;
   // Counts the chunks of all earlier calls, written or not.
   virtual uint64_t GetStagedSize(GroupId group, RequestId blob) const = 0;
   // Makes the blob complete, once its chunks are written. Yields kCorrupted, and deletes an incomplete blob, if `size`

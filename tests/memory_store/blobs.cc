@@ -42,15 +42,15 @@ void MemoryStore::ReadBlobUnverified(GroupId group, RequestId blob, const Object
   RunCallback([chunk = Chunk{Bytes::FromString(std::move(data)), crc32c}, done = std::move(done)] { done(chunk); });
 }
 
-void MemoryStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
-                             std::function<void(Status)> done) {
+void MemoryStore::StageChunkFor(SpaceUse use, GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
+                                std::function<void(Status)> done) {
   const uint64_t staged_size = GetStagedSize(group, blob);
   KASKADE_CHECK(offset <= staged_size);
   CheckOverlap(group);
   KASKADE_CHECK(ComputeCrc32c(chunk.data.view()) == chunk.crc32c);
   Status status;
   if (!HasCompleteBlob(group, blob) && offset + chunk.data.size() > staged_size) {
-    if (!HasCredit(SpaceUse::kPayload)) {
+    if (!HasCredit(use)) {
       status = MakeError(StatusCode::kNoSpace, "the disk is full");
     } else {
       incomplete_blobs_[{group, blob}].append(chunk.data.view().substr(staged_size - offset));

@@ -120,8 +120,8 @@ class MemoryStore : public Store {
                           ReadCallback done) override;
   void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) override;
 
-  void StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
-                  std::function<void(Status)> done) override;
+  void StageChunkFor(SpaceUse use, GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
+                     std::function<void(Status)> done) override;
   uint64_t GetStagedSize(GroupId group, RequestId blob) const override;
   void CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c,
                     std::function<void(Status)> done) override;

@@ -4,18 +4,16 @@ import contextlib
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.clients import NativeClient, create_payload
 from promises.faults import apply_faults, apply_monitor_faults
 from promises.history import Outcome
 from promises.markers import requires_rounds
 from promises.test_lost_write import get_voters
 
-REASON = "the primary retains the previous value although the new one is intact"
-
 
 @requires_rounds
-@pytest.mark.parametrize("full_count", [2, pytest.param(3, marks=mark_known_issue(REASON, is_certain=False))])
+@pytest.mark.parametrize("full_count", [2, 3])
 def test_reads_continue_on_full_disks_after_a_rollback(start_cluster, full_count):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.put_object("key", create_payload("older:3000000"))

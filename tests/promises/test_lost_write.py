@@ -7,7 +7,7 @@ import random
 import pytest
 
 from cluster.harness import run_kaskade, wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import CONDITION_FAILED, PERMISSION_DENIED, UNAVAILABLE
 from promises.clients import NativeClient, create_payload
 from promises.faults import apply_faults, apply_monitor_faults, give_up_wiped_disks
@@ -154,10 +154,7 @@ def damage_uncommitted_put(cluster):
     return primary
 
 
-@pytest.mark.parametrize(
-    ("full_count", "timeout_s"),
-    [(1, 40), pytest.param(2, 5, marks=mark_known_issue("a group that must retain a value needs a voter with space"))],
-)
+@pytest.mark.parametrize(("full_count", "timeout_s"), [(1, 40), (2, 5)])
 def test_other_keys_are_readable_with_full_disks(start_cluster, full_count, timeout_s):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.put_object("other", b"other value")

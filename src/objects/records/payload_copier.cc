@@ -38,7 +38,8 @@ void PayloadCopier::StartStep() {
     Chunk chunk = *std::exchange(progress_->chunk, std::nullopt);
     const uint64_t offset = progress_->read_size - chunk.data.size();
     if (offset <= store.GetStagedSize(group, *target_blob_))
-      return store.StageChunk(group, *target_blob_, offset, std::move(chunk), make_write_callback(State::kRunning));
+      return store.StageChunkFor(SpaceUse::kDelete, group, *target_blob_, offset, std::move(chunk),
+                                 make_write_callback(State::kRunning));
     progress_->state = State::kUnwritable;  // The store has dropped the staged bytes.
   } else if (progress_->read_size < source_.size) {
     if (source_.blob) return store.ReadBlob(group, *source_.blob, progress_->read_size, kMaxChunkSize, handle_chunk);

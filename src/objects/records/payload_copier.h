@@ -12,7 +12,7 @@ class PayloadCopier {
  public:
   enum class State : uint8_t { kRunning, kDone, kUnreadable, kUnwritable };
 
-  // A blob is only read unless `target_blob` is set.
+  // A blob is only read unless `target_blob` is set. The copy has the credit of deletes, so it must replace `source`.
   PayloadCopier(Replica& replica, ObjectRecord source, std::optional<RequestId> target_blob)
       : replica_(replica), source_(std::move(source)), target_blob_(target_blob) {}
 

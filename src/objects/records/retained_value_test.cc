@@ -131,6 +131,40 @@ TEST_P(RetainedValueTest, WaitsForSpaceOnAnExhaustedDisk) {
   ExpectValueRetainedOnBothSurvivors();
 }
 
+TEST_P(RetainedValueTest, WaitsForSpaceOnADiskThatTakesNoDelete) {
+  DamageOnlyCopy();
+  cluster_.GetStore(primary_).DenyCredit(SpaceUse::kDelete);
+  DestroyNode1();
+  cluster_.RunFor(10s);
+  cluster_.GetStore(primary_).DenyCredit(std::nullopt);
+  cluster_.RunFor(3s);
+  ExpectValueRetainedOnBothSurvivors();
+}
+
+TEST_P(RetainedValueTest, IsCopiedOnExhaustedDisks) {
+  DamageOnlyCopy();
+  for (const NodeId node : {0, 2}) cluster_.GetStore(node).SetSpaceState(SpaceState::kExhausted);
+  DestroyNode1();
+  cluster_.RunFor(5s);
+  EXPECT_EQ(cluster_.Read(primary_, "other"), "value");
+  for (const NodeId node : {0, 2}) cluster_.GetStore(node).SetSpaceState(SpaceState::kNormal);
+  cluster_.RunFor(3s);
+  ExpectValueRetainedOnBothSurvivors();
+}
+
+TEST_P(RetainedValueTest, IsNotAwaitedIfAnotherVoterHoldsTheBlob) {
+  AppendBlobWrite();
+  cluster_.CutPower(0);
+  cluster_.CutPower(2);
+  cluster_.SetFilter({});
+  cluster_.Heal();
+  for (const NodeId node : {0, 1, 2}) cluster_.Restart(node);
+  cluster_.GetStore(2).DenyCredit(SpaceUse::kDelete);
+  cluster_.Appoint(2);
+  cluster_.RunFor(3s);
+  EXPECT_EQ(cluster_.Read(2, "other"), "value");
+}
+
 TEST_P(RetainedValueTest, WaitsForAHolderThatDoesNotAnswer) {
   ASSERT_TRUE(cluster_.GetStore(primary_).CorruptPayload(0, "key"));
   cluster_.SetFilter([](NodeId, NodeId, const Message& message) {

@@ -31,11 +31,16 @@ bool ValueRetainer::Poll(BlobRisk risk) {
       task_.emplace(Task{.index = entry.index(),
                          .values = ListSourceValues(entry.record),
                          .is_checking_entry = entry.record.blob.has_value()});
+      if (entry.record.blob && risk == BlobRisk::kAbsent) task_->blob_nonce = ++replica_.context.last_tag;
       std::ranges::move(ListEarlierValues(entry.record), std::back_inserter(task_->values));
     }
     if (!PollTask(entry.record)) return false;
   }
   return true;
+}
+
+void ValueRetainer::HandleBlobReply(const BlobReply& reply) {
+  if (task_ && task_->blob_nonce != 0 && reply.nonce == task_->blob_nonce) task_->is_blob_held |= reply.held;
 }
 
 bool ValueRetainer::MayLackPayload(const LogEntry& entry, BlobRisk risk) const {
@@ -87,7 +92,7 @@ bool ValueRetainer::PollTask(const ObjectRecord& record) {
     task.values.pop_front();
     *task.pull = Pull::kNone;
   }
-  if (task.values.empty()) return true;
+  if (task.values.empty() || (task.is_blob_held && !task.copier)) return true;
   if (!task.is_checking_entry) return *task.pull == Pull::kNone && PollCopy(record);
   wait_reason_ = "verifying the blob of an uncommitted write";
   if (!task.copier) task.copier.emplace(replica_, record, std::nullopt);
@@ -104,8 +109,9 @@ bool ValueRetainer::PollCopy(const ObjectRecord& record) {
   const ObjectRecord& value = task.values.front();
   const TimePoint retry_time = replica_.now() + replica_.options().resend_interval;
   if (!task.copier) {
-    if (!context.store.HasCredit(SpaceUse::kPayload)) {
+    if (!HasSpaceForCopy(value)) {
       wait_reason_ = "waiting for disk space to retain the value before a lost write";
+      RequestBlob(record);
       return KASKADE_PLANTED_BUG("retain_nothing_on_exhausted_disk");
     }
     if (replica_.now() < task.next_copy_time) return false;
@@ -148,7 +154,27 @@ bool ValueRetainer::PollCopy(const ObjectRecord& record) {
       return true;
   }
   task.copier.reset();
+  RequestBlob(record);
   return false;
+}
+
+// The commit frees the value itself, as a delete would. Until then, half of that credit stays for background work.
+bool ValueRetainer::HasSpaceForCopy(const ObjectRecord& value) const {
+  const Store& store = replica_.context.store;
+  return value.size < std::max(store.GetCredit(SpaceUse::kPayload), store.GetCredit(SpaceUse::kDelete) / 2);
+}
+
+void ValueRetainer::RequestBlob(const ObjectRecord& record) {
+  Task& task = *task_;
+  if (task.blob_nonce == 0 || replica_.now() < task.next_blob_request_time) return;
+  task.next_blob_request_time = replica_.now() + replica_.options().resend_interval;
+  for (const Member voter : replica_.row().voters) {
+    if (voter == replica_.context.self || !replica_.context.map.IsLive(voter)) continue;
+    replica_.Send(voter, BlobRequest{.header = replica_.MakeHeader(replica_.GetIncarnation(voter), /*with_row=*/true),
+                                     .blob = record.blob.value(),
+                                     .digest = {record.size, record.crc32c},
+                                     .nonce = task.blob_nonce});
+  }
 }
 
 // Retained values precede a term's first entry, so a term that finds none stops scanning.

@@ -31,6 +31,7 @@ class ValueRetainer {
   // Returns whether it has dealt with every uncommitted entry. Until then, call it periodically.
   // Requires: the log is adopted.
   bool Poll(BlobRisk risk);
+  void HandleBlobReply(const BlobReply& reply);
   // Says what the latest Poll waits for.
   const char* Describe() const { return wait_reason_; }
 
@@ -46,6 +47,10 @@ class ValueRetainer {
     std::shared_ptr<Pull> pull = std::make_shared<Pull>();  // Shared with the host's callback.
     TimePoint next_pull_time;
     TimePoint next_copy_time;
+    // Unless 0, the entry's blob is only absent here, and this is the nonce of the requests for it.
+    uint64_t blob_nonce = 0;
+    bool is_blob_held = false;  // By another voter.
+    TimePoint next_blob_request_time;
   };
 
   bool MayLackPayload(const LogEntry& entry, BlobRisk risk) const;
@@ -55,6 +60,9 @@ class ValueRetainer {
   // Each returns whether the task is finished.
   bool PollTask(const ObjectRecord& record);
   bool PollCopy(const ObjectRecord& record);
+  bool HasSpaceForCopy(const ObjectRecord& value) const;
+  // Call when no copy can be made now. None is needed if another voter holds the blob of `record`.
+  void RequestBlob(const ObjectRecord& record);
 
   Replica& replica_;
   const std::function<void(LogEntry)> store_copy_;

@@ -24,6 +24,7 @@ class Peering {
 
   void HandleReport(Report&& report);
   void HandleCatchUpReply(const CatchUpReply& reply);
+  void HandleBlobReply(const BlobReply& reply) { retainer_.HandleBlobReply(reply); }
   TimePoint Poll();
 
   bool IsDone() const { return step_ == Step::kDone; }

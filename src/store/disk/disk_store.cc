@@ -446,9 +446,9 @@ class JournaledStore final : public DiskStore {
     blobs_.ReadBlob(group, blob, record, offset, length, BlobStore::Verifier::kReceiver, std::move(done));
   }
 
-  void StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
-                  std::function<void(Status)> done) override {
-    if (space_.GetCredit(SpaceUse::kPayload) == 0 && offset + chunk.data.size() > GetStagedSize(group, blob)) {
+  void StageChunkFor(SpaceUse use, GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
+                     std::function<void(Status)> done) override {
+    if (space_.GetCredit(use) == 0 && offset + chunk.data.size() > GetStagedSize(group, blob)) {
       return done({StatusCode::kNoSpace, "the disk is full"});
     }
     space_.CountWrite(chunk.data.size());
