@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kMaxBatchBytes = uint64_t{64} << 20;
 constexpr uint64_t kMinReadBytesPerSecond = 10'000'000;  // A holder that reads slower is not awaited.
 constexpr int kPagesPerSweep = 1000;
+constexpr uint64_t kMaxLostReserveCount = 3;  // An eviction may precede its space by that many reserves.
+constexpr int kMaxPauseExponent = 12;
 
 bool HoldsPayload(Store& store, GroupId group, const ObjectReference& object) {
   const std::optional<StoredObject> stored = store.Lookup(group, object.key);
@@ -27,8 +29,26 @@ uint64_t GetBytesPerSweep(const Store& store) { return std::max<uint64_t>(store.
 // No eviction helps a store that lacks only inodes.
 bool PayloadEvictor::NeedsSpace() const {
   const Store& store = context_.store;
-  return store.GetSpaceState() == SpaceState::kExhausted &&
+  return store.GetSpaceState() == SpaceState::kExhausted && context_.clock.now >= resume_time_ &&
          store.GetCredit(SpaceUse::kNewRecord) <= store.GetStatistics().reserve_bytes / 4;
+}
+
+// A store that shrinks and stays exhausted loses that space to another program. Only a further eviction shows whether
+// that program has stopped, so the pauses between those double.
+void PayloadEvictor::PauseIfSpaceIsLost() {
+  const StoreStatistics statistics = context_.store.GetStatistics();
+  const uint64_t live_bytes = statistics.used_bytes - std::min(statistics.garbage_bytes, statistics.used_bytes);
+  if (context_.store.HasCredit(SpaceUse::kRetention)) {
+    peak_live_bytes_ = 0;
+    pause_count_ = 0;
+    resume_time_ = {};
+  }
+  peak_live_bytes_ = std::min(std::max(peak_live_bytes_, live_bytes), statistics.capacity_bytes);
+  const uint64_t tolerated_bytes = kMaxLostReserveCount * statistics.reserve_bytes;
+  if (live_bytes + tolerated_bytes >= peak_live_bytes_ || !NeedsSpace()) return;
+  peak_live_bytes_ = live_bytes + tolerated_bytes;
+  pause_count_ = std::min(pause_count_ + 1, kMaxPauseExponent);
+  resume_time_ = context_.clock.now + context_.options.sweep_interval * (1 << pause_count_);
 }
 
 TargetSet PayloadEvictor::ListHolders(GroupId group_id) const {
@@ -49,6 +69,7 @@ TargetSet PayloadEvictor::ListHolders(GroupId group_id) const {
 
 void PayloadEvictor::Sweep() {
   if (context_.store.GetSpaceState() == SpaceState::kNormal) cursors_.clear();
+  PauseIfSpaceIsLost();
   if (pending_groups_.empty() && context_.map.HasVersion(ClusterVersion::kServersAfter030) && NeedsSpace())
     pending_groups_.assign(groups_.ids().begin(), groups_.ids().end());
 }

@@ -40,6 +40,7 @@ class PayloadEvictor {
   };
 
   bool NeedsSpace() const;
+  void PauseIfSpaceIsLost();
   // Returns the two other targets, or none unless this copy of `group` may evict payloads now.
   TargetSet ListHolders(GroupId group) const;
   TimePoint PollBatch();
@@ -56,6 +57,9 @@ class PayloadEvictor {
   std::optional<Batch> batch_;
   bool is_loading_ = false;
   RateLimiter limiter_{Duration()};
+  uint64_t peak_live_bytes_ = 0;  // Since the store last had much space, less what each pause has written off.
+  int pause_count_ = 0;           // In that time.
+  TimePoint resume_time_;
 };
 
 // The side of the other targets. It confirms the payloads that it has just read, and that are durable.
