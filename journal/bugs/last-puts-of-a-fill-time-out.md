@@ -18,7 +18,7 @@ The second fix committed the refusal even while a member was down. Another such 
 
 **Cost.** A put with a lost attempt no longer waits for space beyond 4 s, like every other put. It takes one log entry. It still waits, and ends with code 5, if it is a large put,
 if a member is down, is behind or has left, or if the primary runs 0244dab. `test_put_with_a_lost_attempt_is_refused_beside_a_paused_primary`, which is the first form of the test below, and
-`tests/promises/test_interrupted_large_put.py` are expected to fail. No fix has been tried for the large put: a primary cannot tell its abandonment from that of a lost blob, for which it waits for no member.
+`tests/promises/test_interrupted_large_put.py` are expected to fail. The large put [was fixed later](large-puts-time-out-on-full-disks.md).
 
 **Tests.** `test_put_with_a_lost_attempt_is_refused_by_full_stores` and `test_full_file_systems_can_be_emptied_and_filled_again` in `tests/cluster/test_full_stores.py`,
 `tests/promises/test_settled_put_after_declare_lost.py`, `tests/promises/test_interrupted_put_after_freed_space.py`, and `WriteTest.GroupSettlesInterruptedWriteOnFullDisks`.

@@ -183,6 +183,8 @@ struct WriteRequest {
   // for a second. It runs the write if it becomes the primary, and otherwise replies kNotServing.
   bool hold = false;
   uint32_t timeout_ms = 0;  // The node refuses the write if it could not start it in this time; 0 means no limit.
+  // From cluster version 4: set if a staged put has `abandon` for lack of space, and not because its blob is lost.
+  Extension<bool> lacks_space;
   // Unless an earlier attempt is in the log, commits the result kUnavailable instead of the write. That settles the
   // outcome of a write whose blob is lost, or for which the disks have no space.
   bool abandon = false;

@@ -103,6 +103,24 @@ TEST_P(UploadTest, WriteOfUnknownOutcomeIsAbandonedIfItsHoldersAreUp) {
   EXPECT_TRUE(is_abandoned);
 }
 
+TEST_P(UploadTest, GroupSettlesInterruptedWriteOnFullDisks) {
+  map_.settings.SetVersion(ClusterVersion::kServersAfter030);
+  StartClient();
+  StartPut();
+  const TimePoint start_time = clock_.now;
+  Deliver(0, WriteReply{.header = MakeHeader(StageUntilWrite().header.tag, ReplyCode::kInterrupted)});
+  while (!result_) {
+    AdvanceTime(10ms);
+    for (const auto& [node, write] : TakeRequests<WriteRequest>()) {
+      EXPECT_EQ(write.lacks_space.has_value(), write.abandon);
+      const ReplyCode code = write.abandon ? ReplyCode::kOk : ReplyCode::kNoSpace;
+      Deliver(node, WriteReply{MakeHeader(write.header.tag, code), StatusCode::kUnavailable});
+    }
+  }
+  EXPECT_EQ(result_->code(), StatusCode::kNoSpace);
+  EXPECT_LT(clock_.now - start_time, 2 * options_.refusal_timeout);
+}
+
 TEST_P(UploadTest, PutUploadsAgainUnderANewIdIfItsBlobHasExpired) {
   StartPut();
   const WriteRequest expired = StageUntilWrite();

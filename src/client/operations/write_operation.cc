@@ -77,8 +77,8 @@ void WriteOperation::Advance() {
     // attempt, the group settles that. A holder of the payload that is down is awaited, since it may return.
     const bool lacks_space = refusal_->code() == StatusCode::kNoSpace;
     if (!MayHaveEffect() || (!lacks_space && refusal_->code() != StatusCode::kUnavailable)) return Fail(*refusal_);
-    // A staged put waits for space: the group would take its blob for lost, and not wait for all members (rule X).
-    if (lacks_space ? request_.payload.has_value()
+    // An older group would take a staged put's blob for lost, and not wait for all members (rule X).
+    if (lacks_space ? request_.payload || context_.map.HasVersion(ClusterVersion::kServersAfter030)
                     : !std::exchange(was_holder_down_, false) && !KASKADE_PLANTED_BUG("client_retries_lost_blob")) {
       KASKADE_COVER("client_abandons_write");
       is_abandoned_ = true;
@@ -267,6 +267,9 @@ void WriteOperation::SendAttemptIfDue(NodeId node, bool hold) {
   request_.header.row_version = GetRow().version;
   request_.hold = hold;
   request_.abandon = is_abandoned_ && IsRefusalFinal();
+  request_.lacks_space.reset();
+  if (request_.abandon && !request_.payload && abandon_cause_.code() == StatusCode::kNoSpace)
+    request_.lacks_space = true;
   request_.timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(remaining.count(), 1, UINT32_MAX));
   if (receiver != node) return context_.network.Send(MakeNodePeer(receiver), RelayRequest{node, request_});
   context_.network.Send(MakeNodePeer(node), request_);
@@ -280,10 +283,10 @@ void WriteOperation::RecordPossibleHolders() {
   }
 }
 
-// Rule X may commit an inline put from any log that has an attempt and lacks the refusal. A primary waits until the
-// members of its row have the refusal.
+// Rule X may commit a put from any log that has an attempt and lacks the refusal, unless its blob is lost. A primary
+// waits until the members of its row have the refusal.
 bool WriteOperation::IsRefusalFinal() const {
-  if (!request_.payload) return true;
+  if (!request_.payload && abandon_cause_.code() != StatusCode::kNoSpace) return true;
   const std::vector<Member> members = ListMemberStores(context_.map, GetRow());
   return std::ranges::all_of(possible_holders_, [&](Member holder) { return Contains(members, holder); });
 }

@@ -24,6 +24,11 @@ CopyQuery MakeCopyQuery(const WriteRequest& request, LogPosition position) {
 // A holder confirms a blob in one round trip, so the other voters are asked after this fraction of `suspicion_delay`.
 constexpr int kFirstBlobRoundDivisor = 4;
 
+// Rule X can commit no readable version of such a put, so its refusal need not reach every member.
+bool AbandonsLostBlob(const WriteRequest& request) {
+  return request.abandon && !request.payload && !request.lacks_space;
+}
+
 }  // namespace
 
 Writer::Writer(Replica& replica, Replicator& replicator) : replica_(replica), replicator_(replicator) {
@@ -40,7 +45,7 @@ void Writer::HandleWrite(PeerId client, WriteRequest&& request) {
     return Refuse(client, request.header, ReplyCode::kInvalid);
   if (HandleDuplicate(client, request)) return;
   // DeferAbandonment would withhold the refusal, so the put goes on waiting for space.
-  if (request.abandon && request.payload && !AreAllMembersFollowing()) request.abandon = false;
+  if (request.abandon && !AbandonsLostBlob(request) && !AreAllMembersFollowing()) request.abandon = false;
   if (const ReplyCode code = CheckAdmission(request); code != ReplyCode::kOk)
     return Refuse(client, request.header, code);
   if (request.kind == EntryKind::kPut && !request.payload && !request.abandon && !IsBlobReleased(request.request)) {
@@ -207,7 +212,7 @@ bool Writer::AreAllMembersFollowing() const {
 
 // A member that lacks the refusal may have an earlier attempt in its tail, which rule X would commit.
 bool Writer::DeferAbandonment(PeerId client, const WriteRequest& request, StatusCode result, LogIndex index) const {
-  if (result != StatusCode::kUnavailable || !request.payload) return false;
+  if (result != StatusCode::kUnavailable || AbandonsLostBlob(request)) return false;
   const auto holds_refusal = [&](const Progress& progress) { return progress.durable_index >= index; };
   if (replica_.log.durable_index() >= index && std::ranges::all_of(replicator_.members(), holds_refusal) &&
       replica_.row().past_members.empty()) {
@@ -275,12 +280,24 @@ bool Writer::PollBlobWrite(BlobWrite& write) {
   }
   if (is_quorum_impossible || replica_.now() >= write.deadline) {
     KASKADE_COVER("writer: too few voters hold a blob");
-    const bool is_lost = is_quorum_impossible && write.holders.empty();
-    Refuse(write.client, write.request.header, is_lost ? ReplyCode::kPayloadMissing : ReplyCode::kOverloaded);
+    Refuse(write.client, write.request.header,
+           is_quorum_impossible ? ExplainFailedCopies(write) : ReplyCode::kOverloaded);
     return true;
   }
   if (replica_.now() >= write.next_request_time) SendBlobRequests(write);
   return false;
+}
+
+// Full voters deny a blob at once, so its holder may not have answered yet.
+ReplyCode Writer::ExplainFailedCopies(const BlobWrite& write) {
+  const auto may_hold_blob = [&](Member voter) {
+    return write.holders.contains(voter) || (Contains(write.request.blob_holders, voter.node) &&
+                                             replicator_.IsLive(voter) && !write.failed_members.contains(voter));
+  };
+  if (std::ranges::any_of(replica_.row().voters, may_hold_blob) &&
+      credit_account_.CheckCredit(SpaceUse::kNewPayload, {}) == ReplyCode::kNoSpace)
+    return ReplyCode::kNoSpace;
+  return write.holders.empty() ? ReplyCode::kPayloadMissing : ReplyCode::kOverloaded;
 }
 
 void Writer::SendBlobRequests(BlobWrite& write) {

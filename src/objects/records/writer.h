@@ -59,6 +59,8 @@ class Writer {
   void StartBlobWrite(PeerId client, WriteRequest&& request, RequestId blob, BlobDigest digest);
   // Returns whether the write has been appended or refused.
   bool PollBlobWrite(BlobWrite& write);
+  // Returns the refusal of a write whose blob too many voters have denied.
+  ReplyCode ExplainFailedCopies(const BlobWrite& write);
   void SendBlobRequests(BlobWrite& write);
 
   Replica& replica_;
