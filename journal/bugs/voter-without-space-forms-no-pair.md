@@ -20,6 +20,11 @@ Until that failure, the small voter kept the others from purging any tombstone, 
 | It purges tombstones, unlike a stand-in | Otherwise deleting everything would leave it full. It answers no pair read, and the backfill already refuses a page from before its horizon. |
 | A crash between the state and the snapshot leaves it log-only at its old position | A stand-in gives up its position there, which a voter must not |
 
+**Follow-up.** An independent model tester let the failed voter be evicted, killed the primary, and restarted the evicted node. The log-only voter could neither serve nor hand its term to a past member, so the group served nothing with one node down.
+An evicted voter now keeps its vote beside such a voter. The price: if the small node fails too, the primary alone is no blocking set, and cannot promote a learner. `test_evicted_voter_returns_after_the_primary_has_failed` shows it.
+
+A model developer's simulator run also found an older gap, in 1 of 24,000 seeds: a primary whose backfill had ended, but not durably, let the only other whole copy purge. It now waits for that sync.
+
 **What remains.** The permit is in memory. If both other nodes stop, one does not return, and the small one has been behind for under 30 s or has missed later puts, the group waits for the third node, as it would beside a dead one.
 The same holds while the group has a learner, until that is promoted. After the failure the group takes no puts, since those need two voters with space.
 

@@ -11,7 +11,7 @@ from cluster.full_stores import put_until_refused, put_with_every_record
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory
-from cluster.status_codes import OK
+from cluster.status_codes import NOT_FOUND, OK
 from promises.faults import apply_faults
 
 PAYLOAD = os.urandom(4096)
@@ -79,3 +79,20 @@ def test_one_failure_beside_a_smaller_disk(start_cluster, role, misses_puts):
             put_with_every_record(cluster, keys[FITTING_PUT_COUNT:FITTING_RECORD_COUNT], put)
     kill_voter(cluster, role)
     assert_group_serves(cluster, keys[0].decode())
+
+
+def test_evicted_voter_returns_after_the_primary_has_failed(start_cluster):
+    keys = make_keys(6000, 1000)
+    cluster = start_cluster(nodes=3, groups=1, eviction_delay_ms=1000)
+    apply_faults(cluster, "stop", FULL_NODE)
+    cluster.start(capacity_bytes=8_000_000)  # Applies only to the stopped node.
+    cluster.start(capacity_bytes=800_000_000)  # For the later restart.
+    cluster.wait_until_clean()
+    put_objects(cluster, keys)
+    kill_voter(cluster, "follower")
+    assert_group_serves(cluster, keys[0].decode())
+    primary = cluster.run_json("locate", "key")["primary"]
+    apply_faults(cluster, "kill", primary)
+    apply_faults(cluster, "restart", 1 - primary)
+    assert_group_serves(cluster, keys[1].decode())
+    assert cluster.run("head", keys[0].decode(), check=False).returncode == NOT_FOUND

@@ -130,6 +130,18 @@ TEST_F(SkipPermitTest, OtherVoterNeedsNoSkippedRecord) {
   EXPECT_TRUE(HasPut(1, "last"));
 }
 
+TEST_F(SkipPermitTest, EvictedVoterKeepsItsVote) {
+  cluster_.Crash(1);
+  cluster_.CommitEpoch([](ClusterMap& map) { map.nodes[1].evicted = true; });
+  cluster_.Appoint(0);
+  cluster_.RunFor(10s);
+  ASSERT_EQ(Delete("deleted"), ReplyCode::kOk);
+  const Epoch epoch = cluster_.map().epoch;
+  cluster_.RunFor(10s);
+  EXPECT_EQ(cluster_.map().epoch, epoch);
+  EXPECT_EQ(cluster_.row().voters.size(), 3);
+}
+
 TEST_F(SkipPermitTest, NoRecordIsSkippedThatAnotherVoterHasNotApplied) {
   cluster_.SetEditor([](Message& message) {
     if (auto* reply = std::get_if<AppendReply>(&message)) reply->durable_commit_index = 0;

@@ -223,7 +223,8 @@ void Replicator::Sweep() {
 }
 
 LogIndex Replicator::ComputePurgeLimit(const Progress* ignored_member) const {
-  if (!replica_.pending_voters().empty()) return 0;
+  // A power loss could make this copy log-only again, so that the other whole voter would be the only one.
+  if (!replica_.pending_voters().empty() || replica_.IsLogOnlyOnDisk()) return 0;
   LogIndex limit = replica_.log.durable_commit_index();
   bool has_whole_voter = false;
   for (const Progress& progress : members_) {

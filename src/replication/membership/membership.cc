@@ -145,6 +145,11 @@ VoterSet Membership::ChooseVoters() const {
   choose(is_live_voter);
   choose(is_promotable);
   choose([&](const Progress& progress) { return Contains(row.voters, progress.member) && MayStay(progress.member); });
+  if (std::ranges::any_of(members, [&](const Progress& progress) { return MayNeverLead(progress); })) {
+    choose([&](const Progress& progress) {
+      return Contains(row.voters, progress.member) && !replica_.IsReplaced(progress.member);
+    });
+  }
   if (!IsQuorum(chosen.size())) return row.voters;
 
   VoterSet voters;
@@ -153,6 +158,13 @@ VoterSet Membership::ChooseVoters() const {
   std::copy_if(chosen.begin(), chosen.end(), std::back_inserter(voters),
                [&](Member member) { return !Contains(row.voters, member); });
   return voters;
+}
+
+// If this primary fails, such a voter can hand its term only to another voter, so an evicted one keeps its vote.
+bool Membership::MayNeverLead(const Progress& voter) const {
+  if (!replicator_.IsLiveVoter(voter) || voter.member.node == replica_.row().stand_in) return false;
+  if (KASKADE_PLANTED_BUG("drop_voter_beside_log_only_target")) return false;
+  return voter.log_only_index != 0 || (voter.space != SpaceState::kNormal && !replicator_.IsFollowing(voter));
 }
 
 // While a target is down, writes need both others. A stand-in in the rack of a slow one then votes in its place.
@@ -268,6 +280,10 @@ bool Membership::MustAbort() const {
     const Progress* progress = replicator_.FindProgress(added.member);
     return !progress->live || progress->incarnation != added.incarnation;
   };
+  const auto may_never_lead = [&](const Progress& voter) { return MayNeverLead(voter); };
+  // The change may have started before that voter's first reply.
+  if (std::ranges::any_of(replicator_.members(), may_never_lead) && ChooseVoters() == replica_.row().voters)
+    return true;
   return replica_.now() >= change_deadline_ || !IsQuorum(CountLiveVoters(replica_.pending_voters())) ||
          std::any_of(added_voters_.begin(), added_voters_.end(), has_failed);
 }

@@ -40,6 +40,8 @@ class Membership {
   // Returns when the group would become stalled.
   TimePoint TrackCommits();
   VoterSet ChooseVoters() const;
+  // Whether `voter` is a live one that lacks records, and may lack the space for them.
+  bool MayNeverLead(const Progress& voter) const;
   bool ReplacesSlowTarget(const Progress& progress) const;
   bool ReplacesDrainedVoter(const Progress& progress, const VoterSet& chosen) const;
   bool IsPromotable(const Progress& progress) const;
