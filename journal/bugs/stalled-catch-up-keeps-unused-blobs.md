@@ -22,7 +22,8 @@ A node now deletes such a blob at once, as it did an incomplete one. The test fa
 The voter must be down for the later puts. While it was up, some of them were refused for lack of space.
 
 **Open.** Another such tester found that the last condition also keeps the blob of a discarded entry, which only the end of the catch-up drops. That replica stays behind, which is less harmful than the loss;
-`tests/promises/test_truncated_blob_of_own_tail.py` is expected to fail.
+`tests/promises/test_truncated_blob_of_own_tail.py` is expected to fail. The quarantine keeps that blob for a week, since after a fork it may be the last copy of an acknowledged write.
+The blob and the records do not fit together, so only a move of the version to another node's quarantine could end this. That has not been built.
 
 **Also open.** Expiry times are only in memory, so a node that restarts within every 5 minutes asks for no release. In one run by a model tester, a node that restarted every 3 minutes still had its unused blobs
 after 6 minutes, and one that kept running had none. `tests/promises/test_blob_expiry_with_restarts.py` is expected to fail. No fix has been tried.
