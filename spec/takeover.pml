@@ -33,6 +33,9 @@
 #ifndef DOWN_MARKS
 #define DOWN_MARKS 0 /* Epochs that mark a node down, or up again. */
 #endif
+#ifndef WAIVERS
+#define WAIVERS 0 /* If 1, a primary may once waive the confirmed down marks. */
+#endif
 #ifndef RESTORES
 #define RESTORES 0 /* If 1, etcd loses the first appointment, which only a down mark of its primary may precede. */
 #endif
@@ -108,6 +111,8 @@ byte writes;                 /* The entries that are neither no-ops nor barriers
 byte pending_voters[EPOCHS];
 byte barrier[EPOCHS];
 
+byte waiver_primary = NONE, waiver_term, waiver_epoch; /* The last is 1 + its epoch, like `confirmed_epoch`. */
+
 /* What the members have sent. */
 byte holders[ENTRIES];               /* Those that acknowledged the entry in its own term. */
 byte mark_holders[EPOCHS];
@@ -130,7 +135,7 @@ byte catch_up_entry[NODES]; /* NONE while the member may not follow its term. */
 byte stop_record[NODES] = NONE; /* The incarnation that last stopped gracefully and was trusted. */
 byte leading = 1;
 byte accepted = BIT(NODES) - 1; /* Those that accepted an append of their term since they booted. */
-byte marked, restarted, admitted, untrusted;
+byte marked, restarted, admitted, untrusted, waived;
 
 /* Rule E. */
 byte restore_epoch = NONE; /* The first one after the restore. */
@@ -188,7 +193,7 @@ inline enter_term(node, entered_term) {
 #endif
   term[node] = entered_term;
   promise[node] = (promise[node] > term[node] -> promise[node] : 0);
-  REMOVE(leading, node); REMOVE(accepted, node); REMOVE(marked, node);
+  REMOVE(leading, node); REMOVE(accepted, node); REMOVE(marked, node); REMOVE(waived, node);
   /* A member that was admitted once needs only an entry of a later term. */
   catch_up_entry[node] = (BOOTED_BEFORE_TERM(node) || HAS(admitted, node) -> 0 : NONE);
   for (other : 0 .. NODES - 1) { confirmed_epoch[node * NODES + other] = 0 }
@@ -279,8 +284,8 @@ inline adopt_log(node, absent) {
 #ifdef DROP_LIVE_VOTERS
 #define SEES_AS_UP(node, peer) true
 #else
-/* A down mark binds only followers. */
-#define SEES_AS_UP(node, peer) (!HAS(map_down[epoch[node]], peer) || HAS(leading, node) || IS_APPOINTED(node))
+/* A down mark binds only followers, until a waiver. */
+#define SEES_AS_UP(node, peer) (!HAS(map_down[epoch[node]], peer) || HAS(leading | waived, node) || IS_APPOINTED(node))
 #endif
 #define IS_ELIGIBLE(node, peer)                                                            \
   (COUNT(VOTERS(node)) == 3 && HAS_PAIR(BIT(node) | BIT(peer), VOTERS(node)) &&            \
@@ -341,7 +346,7 @@ inline win_ballot(node, value) {
 }
 
 /* Step 5. result = whether the primary `node` has the evidence to admit `applicant`. */
-#define CONFIRMED(node, voter) confirmed_epoch[node * NODES + voter]
+#define CONFIRMED(node, voter) confirmed_epoch[(node) * NODES + voter]
 inline check_admission(node, applicant) {
   if
   :: COUNT(VOTERS(node)) == 3 && HAS(VOTERS(node), applicant) ->
@@ -353,6 +358,9 @@ inline check_admission(node, applicant) {
      for (cursor : MAX(CONFIRMED(node, applicant), 1) - 1 .. epoch[node]) {
        result = result && HAS(map_down[cursor], third)
      }
+#ifndef DROP_WAIVER_VOIDS_DOWN_MARK
+     result = result && (waiver_primary != node || waiver_term != term[node] || CONFIRMED(node, applicant) > waiver_epoch);
+#endif
 #ifndef DROP_SKIP_VOIDS_DOWN_MARK
      result = result && (epoch[node] < restore_epoch || CONFIRMED(node, applicant) > restore_epoch);
 #endif
@@ -377,11 +385,20 @@ inline check_admission(node, applicant) {
 #define MAY_CONFIRM(node) MAY_FOLLOW(node)
 #endif
 
+/* A follower's next confirmation ends a waiver. That is a step of its own. */
+#ifdef DROP_CONFIRMATION_ENDS_WAIVER
+#define IS_WAIVED(node) false
+#else
+#define IS_WAIVED(node) HAS(waived, node)
+#endif
+#define MAY_TAKE_WAIVER(node) \
+  (waiver_primary != NONE && term[node] == waiver_term && CONFIRMED(waiver_primary % NODES, node) <= waiver_epoch)
+
 /* EpochRequest and AdmissionRequest, with their replies. Each only permits more, so it happens as soon as it can. */
 inline exchange_admissions(node) {
   for (other : 0 .. NODES - 1) {
     if
-    :: term[other] == term[node] && MAY_CONFIRM(other) -> CONFIRMED(node, other) = epoch[other] + 1
+    :: term[other] == term[node] && MAY_CONFIRM(other) && !IS_WAIVED(other) -> CONFIRMED(node, other) = epoch[other] + 1
     :: else
     fi
   }
@@ -724,6 +741,14 @@ active [NODES] proctype Member() {
             row_term[newest_epoch] = FIRST_TERM(newest_epoch);
             row_primary[newest_epoch] = node
           }
+#endif
+#if WAIVERS > 0
+       :: d_step {
+            HAS(leading, node) && waiver_primary == NONE && map_down[epoch[node]] != 0 ->
+            waiver_primary = node; waiver_term = term[node]; waiver_epoch = epoch[node] + 1
+          }
+       :: d_step { MAY_TAKE_WAIVER(node) && !HAS(leading | waived, node) -> ADD(waived, node) }
+       :: d_step { HAS(waived, node) -> REMOVE(waived, node) }
 #endif
 #if RESTORES > 0
        :: d_step { node == 0 && MAY_RESTORE -> restore_epochs() }

@@ -139,6 +139,13 @@ class AdminClientImpl final : public AdminClient, private Actor {
     });
   }
 
+  std::map<NodeId, PairCheckReply> CheckPairs(const std::map<NodeId, PairCheckRequest>& requests,
+                                              Duration timeout) override {
+    return CallNodes<PairCheckReply>(requests, timeout, [](uint64_t tag, const PairCheckRequest& request) {
+      return PairCheckRequest{tag, request.check_id, request.peers};
+    });
+  }
+
   std::map<uint32_t, IndexStatusReply> CallIndexServers(const std::map<uint32_t, IndexStatusRequest>& requests,
                                                         Duration timeout) override {
     const auto add_tag = [](uint64_t tag, const IndexStatusRequest& request) {
@@ -405,6 +412,8 @@ class AdminClientImpl final : public AdminClient, private Actor {
       RecordNodeReply(sender, std::move(*inspection));
     } else if (auto* quarantine = std::get_if<QuarantineReply>(&message)) {
       RecordNodeReply(sender, std::move(*quarantine));
+    } else if (auto* pair_check = std::get_if<PairCheckReply>(&message)) {
+      RecordNodeReply(sender, std::move(*pair_check));
     } else if (auto* index_status = std::get_if<IndexStatusReply>(&message)) {
       RecordNodeReply(sender, std::move(*index_status));
     } else if (auto* outdated = std::get_if<OutdatedClientReply>(&message)) {
@@ -473,7 +482,9 @@ class AdminClientImpl final : public AdminClient, private Actor {
   std::vector<MonitorLink> monitor_links_{monitors_.size()};
   uint64_t last_tag_ = 0;
   std::map<uint64_t, std::optional<Result<nlohmann::json>>> admin_replies_;
-  std::tuple<NodeCalls<InspectReply>, NodeCalls<QuarantineReply>, NodeCalls<IndexStatusReply>> node_calls_;
+  std::tuple<NodeCalls<InspectReply>, NodeCalls<QuarantineReply>, NodeCalls<PairCheckReply>,
+             NodeCalls<IndexStatusReply>>
+      node_calls_;
   std::map<uint64_t, std::map<PeerId, std::vector<OutdatedClient>>> outdated_client_replies_;
 
   std::jthread thread_;

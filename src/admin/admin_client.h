@@ -47,9 +47,11 @@ class AdminClient {
   virtual std::map<NodeId, InspectReply> FenceGroups(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                      Duration timeout) = 0;
 
-  // Sends each node its request at once, with a new tag. Nodes that do not answer are left out.
+  // Both send each node its request at once, with a new tag. Nodes that do not answer are left out.
   virtual std::map<NodeId, QuarantineReply> CallQuarantines(const std::map<NodeId, QuarantineRequest>& requests,
                                                             Duration timeout) = 0;
+  virtual std::map<NodeId, PairCheckReply> CheckPairs(const std::map<NodeId, PairCheckRequest>& requests,
+                                                      Duration timeout) = 0;
 
   // The same for index servers. It does not wait for those to which a connection fails.
   virtual std::map<uint32_t, IndexStatusReply> CallIndexServers(const std::map<uint32_t, IndexStatusRequest>& requests,

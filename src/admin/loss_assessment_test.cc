@@ -37,6 +37,10 @@ class ScriptedAdminClient final : public AdminClient {
                                                     Duration /*timeout*/) override {
     return {};
   }
+  std::map<NodeId, PairCheckReply> CheckPairs(const std::map<NodeId, PairCheckRequest>& /*requests*/,
+                                              Duration /*timeout*/) override {
+    return {};
+  }
   std::map<uint32_t, IndexStatusReply> CallIndexServers(const std::map<uint32_t, IndexStatusRequest>& /*requests*/,
                                                         Duration /*timeout*/) override {
     return {};

@@ -3,6 +3,7 @@
 #include <memory>
 #include <thread>
 
+#include "admin/pair_check.h"
 #include "base/log.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
@@ -23,7 +24,7 @@ struct NodeCommand {
   const char* request_command;
   const char* request_field;
   const char* success_text;
-  bool needs_fresh_reports = false;
+  bool checks_voters = false;
   bool waits_for_uploads = false;
 };
 
@@ -53,6 +54,21 @@ Result<json> CallWithFreshReports(const AdminSession& session, const json& reque
     if (age_us <= ToMicroseconds(ReadSystemClock().now - start_time)) return result;
   } while (ReadSystemClock().now < start_time + session.timeout);
   return MakeError(StatusCode::kUnavailable, "the monitor that answers has no fresh reports of the nodes");
+}
+
+// No report of an idle group, or of one that is changing its term, shows that its voters can commit now.
+Result<json> CallAndCheckVoters(const AdminSession& session, const json& request, const std::vector<NodeId>& nodes) {
+  constexpr Duration kPairCheckTimeout = 3s;
+  KASKADE_RETURN_IF_ERROR(CallWithFreshReports(session, request).status());
+  // A voter counts as complete for this time after its disk has hung, so the first answer may miss recent writes.
+  std::this_thread::sleep_for(GroupOptions().request_hold_time);
+  Result<json> result = CallWithFreshReports(session, request);
+  KASKADE_RETURN_IF_ERROR(result.status());
+  const Result<ClusterMap> map = session.client.WaitForMap(result->at("epoch"), session.timeout);
+  KASKADE_RETURN_IF_ERROR(map.status());
+  KASKADE_RETURN_IF_ERROR(
+      CheckRemainingPairs(session.client, *map, nodes, std::min(session.timeout, kPairCheckTimeout)));
+  return result;
 }
 
 // The monitors do not know of the bytes that an unfinished put has staged. Repeats `request` until none of `nodes`
@@ -89,14 +105,9 @@ Status RunNodeCommand(const AdminSession& session, const NodeCommand& command, c
   const Result<std::vector<NodeId>> nodes = session.SelectNodes(selectors);
   KASKADE_RETURN_IF_ERROR(nodes.status());
   const json request = {{"command", command.request_command}, {command.request_field, *nodes}};
-  Result<json> result = command.needs_fresh_reports ? CallWithFreshReports(session, request)
+  Result<json> result = command.checks_voters       ? CallAndCheckVoters(session, request, *nodes)
                         : command.waits_for_uploads ? CallAfterUploads(session, request, *nodes)
                                                     : session.CallMonitor(request);
-  if (result.ok() && command.needs_fresh_reports) {
-    // A voter counts as complete for this time after its disk has hung, so the first answer may miss recent writes.
-    std::this_thread::sleep_for(GroupOptions().request_hold_time);
-    result = CallWithFreshReports(session, request);
-  }
   KASKADE_RETURN_IF_ERROR(result.status());
   (*result)["nodes"] = *nodes;
   session.PrintResult(*result,

@@ -74,6 +74,18 @@ void FlagReplacedStores(NodeLedger& ledger) {
   for (FormerStore& store : ledger.former_stores) store.boot_count |= kReplacedStoreFlag;
 }
 
+void FlagStoreRenewedBy030(EpochBuilder& builder, const BootRequest& request) {
+  if (builder.GetBase().map.HasVersion(ClusterVersion::kServersAfter030) || FindNewestEpoch(request) == 0) return;
+  NodeLedger& ledger = builder.EditLedger(request.node);
+  const auto has_same_origin = [&](const FormerStore& store) {
+    return GetStoreOrigin(store.store_id) == GetStoreOrigin(request.store_id);
+  };
+  if (std::ranges::any_of(ledger.former_stores, has_same_origin)) return;
+  for (FormerStore& store : ledger.former_stores) {
+    if (store.store_id == ledger.store_id) store.boot_count |= kReplacedStoreFlag;
+  }
+}
+
 bool IsSuperseded(const FormerStore& store, const NodeLedger& ledger) {
   return IsRenewedStoreId(ledger.store_id, store.store_id) ||
          ((store.boot_count & kReplacedStoreFlag) != 0 && store.store_id != ledger.store_id);

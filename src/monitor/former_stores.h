@@ -28,6 +28,10 @@ void ForgetDeclaredStores(EpochBuilder& builder);
 // Call for a boot for which IsFirstBootOfReplacement holds.
 void FlagReplacedStores(NodeLedger& ledger);
 
+// Release 0.3.0 draws an unrelated ID for a store that it salvages or renews. Below cluster version 4, a boot with an
+// unknown ID and a log therefore supersedes the node's latest store. Call it after RecordFormerStore.
+void FlagStoreRenewedBy030(EpochBuilder& builder, const BootRequest& request);
+
 // Whether the disk of `store` is known to have failed: a replacement has followed it, or its node runs on the same data
 // under a renewed store ID, after a salvage or a detected rollback.
 bool IsSuperseded(const FormerStore& store, const NodeLedger& ledger);

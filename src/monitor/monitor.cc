@@ -101,7 +101,9 @@ class MonitorImpl final : public Monitor {
     leadership_.UpdateYielding(arbiter_->CompareHeardNodes());
     // Monitors that all defer a verdict would otherwise take turns for as long as the witnesses form no quorum.
     const bool may_be_cut_off = arbiter_->MayBeCutOff() && !log_.HasUncertifiedRecord();
-    const MonitorBeacon beacon{GetMap().epoch, is_ready && log_.GetStoreStatus().ok() && !may_be_cut_off};
+    MonitorBeacon beacon{GetMap().epoch, is_ready && log_.GetStoreStatus().ok() && !may_be_cut_off};
+    if (GetMap().HasVersion(ClusterVersion::kServersAfter030) && log_.GetCertifier().AwaitsSyncs())
+      beacon.awaits_syncs = true;
     deadline = std::min(deadline, leadership_.SendBeacon(beacon, status_relay_.LacksDirectReports()));
     if (is_ready) planner_.EvaluateBoots(is_leader_ && log_.CanCommit());
     UpdateLeadership(is_ready);
@@ -190,6 +192,8 @@ class MonitorImpl final : public Monitor {
     if (const auto* beacon = std::get_if<MonitorBeacon>(&message)) {
       leadership_.HandleBeacon(index, *beacon);
       log_.HandleBeacon(MakeMonitorPeer(index), *beacon);
+      // Another proposer would wait for the same syncs, and preempt that one.
+      if (beacon->awaits_syncs && !is_leader_) stalled_since_.reset();
     } else if (const auto* request = std::get_if<StatusRelayRequest>(&message)) {
       status_relay_.HandleRequest(index, *request);
     } else if (const auto* relayed = std::get_if<RelayedStatus>(&message);

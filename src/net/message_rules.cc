@@ -79,15 +79,15 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, TermRequestBatch>) return kNodeToMonitor;
   if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes, WaitReport, CopyLagReport>)
     return kNodeToMonitor;
-  if (kIsOneOf<T, BootReply, StatusRequest>) return kMonitorToNode;
+  if (kIsOneOf<T, BootReply, StatusRequest, HistoryNotice>) return kMonitorToNode;
   if (kIsOneOf<T, MonitorBeacon, EpochNotice, KnownStates, StatusRelayRequest, RelayedStatus>) return kMonitorToMonitor;
   if (kIsOneOf<T, BootHistoryRequest, BootHistoryReply>) return kMonitorToMonitor;
   if (kIsOneOf<T, WitnessRequest>) return kMonitorToNode | kMonitorToMonitor;
   if (kIsOneOf<T, WitnessReply, WitnessStatus>) return kNodeToMonitor | kMonitorToMonitor;
   if (kIsOneOf<T, RelayedBeacon>) return kMonitorToNode | kNodeToMonitor;
   if (kIsOneOf<T, InspectRequest>) return kAdminToNode | kMonitorToNode;
-  if (kIsOneOf<T, FenceRequest, QuarantineRequest>) return kAdminToNode;
-  if (kIsOneOf<T, QuarantineReply>) return kNodeToAdmin;
+  if (kIsOneOf<T, FenceRequest, QuarantineRequest, PairCheckRequest>) return kAdminToNode;
+  if (kIsOneOf<T, QuarantineReply, PairCheckReply>) return kNodeToAdmin;
   if (kIsOneOf<T, QuarantineReport, StorageReport>) return kNodeToMonitor;
   if (kIsOneOf<T, InspectReply>) return kNodeToAdmin | kNodeToMonitor;
   if (kIsOneOf<T, AddressCheckRequest, AddressCheckReply>) return kNodeToMonitor | kMonitorToNode;

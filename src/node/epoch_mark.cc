@@ -32,6 +32,11 @@ void EpochMark::SyncEpochAfterDelay(Epoch epoch, Duration delay) {
   sync_time_ = kNever;
 }
 
+Sequence EpochMark::RewriteAndSync() {
+  WriteRecord(GetEpoch());
+  return store_.RequestSync();
+}
+
 void EpochMark::WriteRecord(Epoch epoch) {
   position_ = {epoch, position_.index + 1};
   // Release 34df209 decodes the metadata as a store ID of 0 and an empty list of nodes.

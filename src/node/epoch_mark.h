@@ -20,6 +20,8 @@ class EpochMark {
   // Records and syncs `epoch` once the mark has been behind it or unsynced for `delay`, so that no failover waits for
   // it.
   void SyncEpochAfterDelay(Epoch epoch, Duration delay);
+  // Writes the mark again, and returns the sequence of the requested sync.
+  Sequence RewriteAndSync();
 
  private:
   void WriteRecord(Epoch epoch);

@@ -10,6 +10,7 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kForeignRowsPerStep = 64;  // Each row may decode and encode a page of its own.
+constexpr size_t kMaxRunCount = 128;
 
 }  // namespace
 
@@ -34,6 +35,7 @@ void MapFollower::Start(uint32_t monitor_index, Epoch epoch) {
 
 void MapFollower::Reset() {
   map_ = {};
+  runs_.clear();
   snapshot_.reset();
   DiscardDeltas();
 }
@@ -58,7 +60,10 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
     const MapDelta& delta = decoded->delta;
     if (delta.epoch <= map_.epoch) continue;
     if (sender.role == Role::kNode) {
-      if (delta.base_epoch != map_.epoch || delta.epoch != GetFollowingEpoch(map_.epoch)) return;
+      // From cluster version 4, a peer sends a skip or a snapshot only if its history contains this node's epoch.
+      const bool is_following = delta.base_epoch == map_.epoch && delta.epoch == GetFollowingEpoch(map_.epoch);
+      const bool is_applicable = delta.base_epoch == map_.epoch || delta.base_epoch == 0;
+      if (!is_following && !(is_applicable && map_.HasVersion(ClusterVersion::kServersAfter030))) return;
       KASKADE_COVER("node.map_from_peer");
     }
     // Rule E: the new epoch would replace the lost one in this node's claims.
@@ -71,6 +76,7 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
       return;
     }
     snapshot_.reset();
+    AddRun({delta.epoch, delta.epoch});
     network_.SetClusterVersion(map_.settings.GetVersion());
     for (const NodeChange& change : delta.nodes) {
       if (!change.record.address.empty()) network_.SetAddress(MakeNodePeer(change.node), change.record.address);
@@ -97,6 +103,24 @@ void MapFollower::HandleRelayedUpdate(PeerId sender, const RelayedMapUpdate& rel
     if (receiver.node != options_.id && has_address && !network_.IsCongested(peer)) peers.push_back(peer);
   }
   network_.Multicast(peers, relayed);
+}
+
+void MapFollower::HandleHistoryNotice(const HistoryNotice& notice) {
+  for (const EpochRun run : notice.runs) AddRun(run);
+}
+
+bool MapFollower::IsInHistory(Epoch epoch) const {
+  return std::any_of(runs_.begin(), runs_.upper_bound(epoch), [&](const auto& run) { return epoch <= run.second; });
+}
+
+void MapFollower::AddRun(EpochRun run) {
+  if (const auto next = runs_.upper_bound(run.first); next != runs_.begin()) {
+    const auto& [first, last] = *std::prev(next);
+    if (run.first <= GetFollowingEpoch(last)) run.first = first;
+  }
+  Epoch& last = runs_[run.first];
+  last = std::max(last, run.last);
+  if (runs_.size() > kMaxRunCount) runs_.erase(runs_.begin());
 }
 
 void MapFollower::HandleMonitorDisconnect(uint32_t monitor_index) {

@@ -50,6 +50,9 @@ class MapFollower {
   bool RetainsDeltasAfter(Epoch known_epoch) const {
     return std::ranges::count(recent_deltas_, known_epoch, &RetainedDelta::base_epoch) != 0;
   }
+  void HandleHistoryNotice(const HistoryNotice& notice);
+  // Rule E6: whether `epoch` is known to be in the history of the map. Otherwise it may be an abandoned one.
+  bool IsInHistory(Epoch epoch) const;
 
  private:
   struct RetainedDelta {
@@ -64,6 +67,7 @@ class MapFollower {
   void UpdateOwnGroups(const MapDelta& delta);
   void RetainDelta(DecodedDelta&& decoded);
   void DiscardDeltas();
+  void AddRun(EpochRun run);
   void QueueForeignRows(RetainedDelta& retained);
   void QueueAllForeignRows();
   void ApplyForeignRowStep();
@@ -81,6 +85,7 @@ class MapFollower {
   std::optional<MapUpdate> snapshot_;        // Of `map_`, once a client has asked for it.
   std::deque<RetainedDelta> recent_deltas_;  // Consecutive, and ending at `map_.epoch`.
   size_t retained_size_ = 0;
+  std::map<Epoch, Epoch> runs_;  // The last epoch by the first, of the newest known runs of the history.
   boost::unordered_flat_set<GroupId> own_groups_;  // Those whose row names this node, or that the node holds.
   TimePoint foreign_rows_time_ = kNever;
   // The latest rows of several deltas, in the order of the map's pages, so that each page is encoded once for all.

@@ -13,6 +13,7 @@
 #include "map/ballot.h"
 #include "node/epoch_mark.h"
 #include "node/map_follower.h"
+#include "node/pair_checker.h"
 #include "node/primary_prober.h"
 #include "node/status_reporter.h"
 #include "node/storage_reporter.h"
@@ -154,13 +155,14 @@ class NodeImpl final : public Node, private ControlPlane {
       if (detector_) detector_->HandleProbe(sender, *probe);
     } else if (const auto* reply = std::get_if<ProbeReply>(&message)) {
       const auto node = static_cast<NodeId>(sender.id);
+      if (sender.role == Role::kNode && pair_checker_ && pair_checker_->HandleProbeReply(node, *reply)) return true;
       if (!detector_ || sender.role != Role::kNode || (prober_ && prober_->HandleProbeReply(node, *reply))) return true;
       detector_->HandleProbeReply(node, *reply);
     } else if (const auto* hint = std::get_if<SuspicionHint>(&message)) {
       // A monitor needs this node as a witness.
       if (detector_) from_monitor ? SuspectNode(hint->node) : SuspectPrimary(hint->node);
     } else if (const auto* request = std::get_if<MapRequest>(&message)) {
-      if (sender.role != Role::kNode || map_follower_.RetainsDeltasAfter(request->known_epoch))
+      if (sender.role != Role::kNode || MayUpdatePeer(request->known_epoch))
         network_.Send(sender, map_follower_.MakeUpdate(request->known_epoch));
     } else if (auto* update = std::get_if<MapUpdate>(&message)) {
       if (detector_ && (from_monitor || (data_service_ && sender.role == Role::kNode)))
@@ -173,7 +175,9 @@ class NodeImpl final : public Node, private ControlPlane {
       if (data_service_ && from_monitor && is_diverged) RestartAfterDivergence();
     } else if (const auto* status = std::get_if<StatusRequest>(&message)) {
       map_follower_.ExpectEpoch(status->map_epoch);
-      if (status->override_epoch) override_epoch_ = std::max(override_epoch_, *status->override_epoch);
+      if (status->override_epoch)
+        announced_override_epoch_ = std::max(announced_override_epoch_, *status->override_epoch);
+      override_epoch_ = std::max(override_epoch_, announced_override_epoch_);
       if (data_service_) {
         data_service_->SetOverrideEpoch(override_epoch_);
         storage_reporter_->SendReport({sender});
@@ -181,12 +185,25 @@ class NodeImpl final : public Node, private ControlPlane {
       }
     } else if (const auto* beacon = std::get_if<RelayedBeacon>(&message)) {
       if (from_monitor) ForwardBeacon(sender, *beacon);
+    } else if (const auto* check = std::get_if<PairCheckRequest>(&message)) {
+      if (pair_checker_) pair_checker_->HandleRequest(sender, *check);
+    } else if (const auto* history = std::get_if<HistoryNotice>(&message)) {
+      if (detector_ && from_monitor) map_follower_.HandleHistoryNotice(*history);
     } else if (const auto* inspect = std::get_if<InspectRequest>(&message); inspect != nullptr && data_service_) {
       network_.Send(sender, data_service_->Inspect(*inspect));
     } else {
       return false;
     }
     return true;
+  }
+
+  // Rule Q: a peer must learn of an override from a monitor, before the map. A snapshot is costly, so it replaces only
+  // monitors that do not answer.
+  bool MayUpdatePeer(Epoch known_epoch) const {
+    if (known_epoch < announced_override_epoch_) return false;
+    return map_follower_.RetainsDeltasAfter(known_epoch) ||
+           (data_service_ && !IsMonitored() && map_follower_.IsInHistory(known_epoch) &&
+            GetMap().HasVersion(ClusterVersion::kServersAfter030));
   }
 
   void ForwardBeacon(PeerId sender, const RelayedBeacon& beacon) {
@@ -330,6 +347,7 @@ class NodeImpl final : public Node, private ControlPlane {
     data_service_->SetOverrideEpoch(override_epoch_);
     prober_.emplace(options_.takeover_trigger, clock_, map, network_, *data_service_,
                     [this](NodeId node) { SuspectNode(node); });
+    pair_checker_.emplace(map, store_, epoch_mark_, network_);
     reporter_.emplace(options_, incarnation_, clock_, map, store_, epoch_mark_, *detector_, *data_service_, network_);
     storage_reporter_.emplace(options_, MakeStorageReport(), clock_, map, store_, *data_service_, network_);
   }
@@ -368,10 +386,12 @@ class NodeImpl final : public Node, private ControlPlane {
   Incarnation incarnation_ = 0;
   uint32_t generation_ = 0;
   Epoch override_epoch_ = 0;                   // The highest override or return epoch that a monitor has announced.
+  Epoch announced_override_epoch_ = 0;         // Likewise, but only of an override.
   std::optional<FailureDetector> detector_;    // Set once the boot is committed.
   std::unique_ptr<DataService> data_service_;  // Set once the map has reached `incarnation_` (rule B).
-  std::optional<PrimaryProber> prober_;        // Set together with `data_service_`.
-  std::optional<StatusReporter> reporter_;     // Likewise.
+  std::optional<PairChecker> pair_checker_;
+  std::optional<PrimaryProber> prober_;     // Set together with `data_service_`.
+  std::optional<StatusReporter> reporter_;  // Likewise.
   std::optional<StorageReporter> storage_reporter_;
 
   std::optional<TimePoint> stop_deadline_;

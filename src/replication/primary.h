@@ -40,6 +40,7 @@ struct Primary {
 
   void Sweep() {
     replicator.Sweep();
+    admitter.Sweep();
     if (!replicator.IsFirstEntryCommitted()) return;
     for (LogEntry& deletion : retained_values.Sweep()) replicator.Append(std::move(deletion));
   }

@@ -146,6 +146,8 @@ class Replica {
   bool has_joined_since_boot = false;          // See JoinLog.
   bool has_been_complete = false;         // Since the start of the process, it has been a voter that lacked no payload.
   LogIndex payload_floor = 0;             // See SetPayloadFloor.
+  Epoch confirmed_epoch = 0;              // Rule T: the highest that an EpochReply has named.
+  Term waived_term = 0;                   // Its primary has waived all of those confirmations.
   std::optional<Epoch> diverged_lineage;  // Set by MarkDiverged.
   // Rule C: how far other whole voters have durably applied this lineage, as earlier terms have shown.
   std::map<Member, LogIndex> durable_commit_indexes;

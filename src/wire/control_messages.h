@@ -119,6 +119,18 @@ struct StatusRequest {
   Extension<Epoch> override_epoch;  // MonitorState::override_epoch, in a request that precedes a map.
 };
 
+// Consecutive epochs of the certified history.
+struct EpochRun {
+  Epoch first = 0;
+  Epoch last = 0;
+};
+
+// From cluster version 4, to a node that subscribes from before the newest run. Rule E6: the node may pass its map to a
+// peer whose epoch is in one of `runs`.
+struct HistoryNotice {
+  std::vector<EpochRun> runs;  // The newest ones.
+};
+
 // Only release 34df209 sends it, and it is ignored.
 struct KnownNodes {
   uint64_t boot_nonce = 0;
@@ -130,6 +142,8 @@ struct KnownNodes {
 struct MonitorBeacon {
   Epoch epoch = 0;        // Of its map, or of its backup if that is newer.
   bool can_lead = false;  // It has loaded the map, and its store answers.
+  // From cluster version 4, only ever true: it leads, reaches a quorum of the witnesses, and waits for their syncs.
+  Extension<bool> awaits_syncs;
 };
 
 // Replaces the MonitorBeacon between two monitors that do not hear each other. A node forwards it.

@@ -97,7 +97,11 @@ using MessageVariant = std::variant<
     // client_messages.h
     EpochDenial,
     // credit_messages.h
-    EvictionRequest, EvictionReply>;
+    EvictionRequest, EvictionReply,
+    // monitor_messages.h
+    PairCheckRequest, PairCheckReply,
+    // control_messages.h
+    HistoryNotice>;
 
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.

@@ -120,6 +120,20 @@ struct FenceRequest {
   InspectRequest inspection;
 };
 
+// From cluster version 4, for `ok-to-stop`: the node syncs a write, and probes `peers`. It answers at once with the
+// results so far, and the caller repeats the request.
+struct PairCheckRequest {
+  uint64_t tag = 0;
+  uint64_t check_id = 0;  // Random, and equal in the repetitions.
+  std::vector<NodeId> peers;
+};
+
+struct PairCheckReply {
+  uint64_t tag = 0;
+  bool is_synced = false;
+  std::vector<NodeId> silent_peers;
+};
+
 struct InspectReply {
   uint64_t tag = 0;
   // The node's totals since boot; among them "recovery_bytes", the size of the catch-up and recovery messages that it

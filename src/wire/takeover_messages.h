@@ -23,6 +23,8 @@ struct HandoverRequest {
 
 // The primary asks a voter to confirm that it still follows this term, once its map shows what happened to `node` by
 // `epoch`. A higher epoch alone does not prove that, since it may be one that etcd has lost (rule E).
+// From cluster version 4, one with kNoNode is a *waiver*, which has no reply: the primary will admit nobody on the
+// confirmation of a down mark up to `epoch`.
 struct EpochRequest {
   GroupHeader header;
   Epoch epoch = 0;

@@ -5,12 +5,12 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
-from cluster.status_codes import OK
+from cluster.known_issues import assert_promise
+from cluster.status_codes import CONDITION_FAILED, OK
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("the reports of an idle group rest on no recent sync", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_puts_continue_after_an_approved_stop(start_cluster, has_trigger):
     cluster = start_cluster(groups=12)
     for action in ["ignore-peers", "block-disk"] * 3 if has_trigger else ["heal"]:
@@ -26,3 +26,12 @@ def test_puts_continue_after_an_approved_stop(start_cluster, has_trigger):
                 results = run_requests(lambda key: client.put_object(key, b"value"), make_keys(16, 8))
             assert_promise(set(results) == {OK}, (action, count_codes(results)))
         cluster.apply_fault("restart", "all")
+
+
+def test_voter_whose_disk_has_just_hung_is_not_relied_on(start_cluster):
+    cluster = start_cluster(nodes=3, groups=4)
+    cluster.run("ok-to-stop", "node:1")
+    time.sleep(2)  # Node 0 has synced the epochs of that command.
+    cluster.apply_fault("block-disk", "node:0")
+    result = cluster.run("ok-to-stop", "node:1", check=False)
+    assert_promise(result.returncode == CONDITION_FAILED, result)

@@ -71,7 +71,8 @@ def test_witnesses_form_no_quorum(start_cluster):
     symptom, remedy = BLOCKS["The witnesses form no quorum"]
     cluster = start_cluster(nodes=3, groups=8)
     apply_monitor_faults(cluster, "kill")
-    apply_faults(cluster, "kill", 0, 1, 2)
+    apply_faults(cluster, "stop", 0, 1, 2)
+    apply_faults(cluster, "power-loss", 0, 1, 2)
     apply_monitor_faults(cluster, "restart")
     apply_faults(cluster, "restart", 0, 1)
     run_block(cluster, symptom)

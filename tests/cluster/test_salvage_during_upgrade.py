@@ -3,7 +3,7 @@
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release_030, upgrade_monitors
 from cluster.status_codes import OK
 from promises.faults import apply_faults, apply_monitor_faults
@@ -22,7 +22,7 @@ def damage_batch(cluster, node, key):
 
 @pytest.mark.long
 @requires_release_030
-@parametrize_trigger(mark_known_issue("a store that 0.3.0 has salvaged is awaited like an unmounted disk"))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_group_serves_after_a_salvage_by_an_old_voter(select_release, start_cluster, has_trigger):
     """In the control, the damaged voter is upgraded too."""
     select_release("0.3.0")

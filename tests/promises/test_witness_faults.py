@@ -9,7 +9,7 @@ import pytest
 from cluster.deployment import MONITORS
 from cluster.fault_deployment import FaultDeployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import CONDITION_FAILED
 from promises.history_schedule import record_history
 
@@ -100,8 +100,7 @@ def test_site_restart_at_other_addresses(start_load, node_count):
         restart_site(deployment, "power-loss")
 
 
-@pytest.mark.parametrize("sync_delay_ms", [
-    900, pytest.param(2500, marks=mark_known_issue("all monitors lead, and their ballots compete", is_certain=False))])
+@pytest.mark.parametrize("sync_delay_ms", [900, 2500])
 def test_restart_of_the_monitors_beside_slow_witnesses(start_load, sync_delay_ms):
     with start_load(3) as (deployment, _):
         deployment.start_fault("kill", *MONITORS, "node-0")

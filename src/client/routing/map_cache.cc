@@ -53,6 +53,13 @@ Status MapCache::GetBootstrapStatus(bool is_expired) const {
                    "cannot get the cluster map from the monitors: {}", fmt::join(causes, "; "));
 }
 
+bool MapCache::MayHaveResumed(Member member, const GroupRow& row) const {
+  if (!AllowsTakeover(row) || !map_.IsCurrent(member) || !Contains(row.voters, member) || LacksQuorum(row))
+    return false;
+  const auto has_failed = [&](Member voter) { return map_.IsLive(voter) && health_.IsSuspect(voter.node); };
+  return (member == row.primary && GetBallot(row.term) != 0) || std::ranges::any_of(row.voters, has_failed);
+}
+
 void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
   const size_t group_count = map_.groups.GetCount();
   if (map_.epoch == 0) {

@@ -31,13 +31,12 @@ class MapCache {
   // kUnavailable. The message has each monitor's latest cause.
   Status GetBootstrapStatus(bool is_expired) const;
 
-  // Whether requests to `member` of `row` make sense. Node records older than `row` say nothing against it.
+  // Whether requests to `member` of `row` make sense.
   bool IsReachable(Member member, const GroupRow& row) const {
-    return map_.IsLive(member) ||
-           (RoundDownToEpoch(row.version) > map_.epoch && !map_.GetNode(member.node).address.empty());
+    return MayBeUp(member, row) || MayHaveResumed(member, row);
   }
   bool LacksQuorum(const GroupRow& row) const {
-    return std::ranges::count_if(row.voters, [&](Member voter) { return IsReachable(voter, row); }) < 2;
+    return std::ranges::count_if(row.voters, [&](Member voter) { return MayBeUp(voter, row); }) < 2;
   }
 
   void HandleUpdate(PeerId sender, MapUpdate&& update);
@@ -69,6 +68,14 @@ class MapCache {
   TimePoint Poll();
 
  private:
+  // Node records older than `row` say nothing against `member`.
+  bool MayBeUp(Member member, const GroupRow& row) const {
+    return map_.IsLive(member) ||
+           (RoundDownToEpoch(row.version) > map_.epoch && !map_.GetNode(member.node).address.empty());
+  }
+  // Without monitors a down mark outlives the failure. Returns whether `row` cannot do without such a `member`.
+  bool MayHaveResumed(Member member, const GroupRow& row) const;
+
   struct MonitorState {
     TimePoint next_request_time = TimePoint::min();
     bool accepted = false;

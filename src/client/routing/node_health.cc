@@ -90,7 +90,10 @@ void NodeHealth::RequestTakeover(const GroupRow& row) {
   const auto is_same = [&](const TakeoverRequest& other) {
     return other.primary == request.primary && other.voter == request.voter;
   };
-  if (!map_.GetNode(request.voter).up || std::ranges::any_of(takeover_requests_, is_same)) return;
+  // A third voter that is marked down may have resumed without monitors.
+  const bool may_offer = map_.GetNode(voter.node).up ||
+                         (row.voters.size() == kReplicaCount && map_.IsCurrent(voter) && map_.IsLive(row.primary));
+  if (!may_offer || std::ranges::any_of(takeover_requests_, is_same)) return;
   KASKADE_COVER("client_requests_takeover");
   takeover_requests_.push_back(request);
   network_.Send(MakeNodePeer(request.voter), SuspicionHint{.node = request.primary});

@@ -12,6 +12,7 @@ using enum WitnessRequest::Kind;
 
 // The backoff of a proposer that others keep preempting grows to this many witness timeouts.
 constexpr int kMaxBackoffFactor = 4;
+constexpr int kMaxSyncWaitFactor = 10;
 
 bool MayAskMonitors(const WitnessTally& tally) {
   return tally.HasMajority() || KASKADE_PLANTED_BUG("monitors_certify_alone");
@@ -163,6 +164,11 @@ void Certifier::SendToMissingAcceptors() {
   }
   std::erase_if(peers, [&](PeerId peer) { return HasGranted(peer) || network_.IsCongested(peer); });
   network_.Multicast(peers, MakeRequest());
+  // Its answer needs no sync, and so tells a slow witness from one that is cut off.
+  if (clock_.now >= phase_start_time_ + options_.witness_retry_interval) {
+    std::erase_if(peers, [](PeerId peer) { return peer.role != Role::kNode; });
+    network_.Multicast(peers, WitnessRequest{.kind = kQuery});
+  }
 }
 
 void Certifier::CountReply(PeerId sender, const WitnessReply& reply) {
@@ -185,16 +191,33 @@ void Certifier::CountReply(PeerId sender, const WitnessReply& reply) {
   }
 }
 
+bool Certifier::AwaitsSyncs() const {
+  // No monitor knows whether a sync will end. After this time, another may reach witnesses whose disks work.
+  if (!wait_start_time_ || GetWaitTime() >= kMaxSyncWaitFactor * options_.witness_timeout) return false;
+  const WitnessTally tally = CountWitnesses([this](PeerId peer) {
+    return HasGranted(peer) || acceptors_.IsAnswering(peer) ? acceptors_.FindStatus(peer) : nullptr;
+  });
+  return (IsIndexNamed() && tally.HasCertainQuorum()) || tally.HasRestartQuorum() ||
+         HasQuorumWithMonitors(tally, /*counts_refusals=*/true);
+}
+
 WitnessTally Certifier::CountVotes(bool counts_refusals) const {
+  return CountWitnesses([&](PeerId peer) {
+    const auto vote = votes_.find(peer);
+    return vote != votes_.end() && (vote->second.is_granted || counts_refusals) ? &vote->second.status : nullptr;
+  });
+}
+
+WitnessTally Certifier::CountWitnesses(const std::function<const WitnessStatus*(PeerId)>& find_vote) const {
   const std::vector<Witness> witnesses = ListVotingWitnesses();
   WitnessTally tally{.witness_count = witnesses.size()};
   if (KASKADE_PLANTED_BUG("half_certifies") && witnesses.size() % 2 == 0) --tally.witness_count;
   for (const Witness& witness : witnesses) {
     const bool is_absent = state_.witnesses.IsAbsent(witness.node);
     tally.absent_count += is_absent ? 1 : 0;
-    const auto vote = votes_.find(MakeNodePeer(witness.node));
-    if (vote == votes_.end() || !(vote->second.is_granted || counts_refusals)) continue;
-    const WitnessStatus& status = vote->second.status;
+    const WitnessStatus* vote = find_vote(MakeNodePeer(witness.node));
+    if (vote == nullptr) continue;
+    const WitnessStatus& status = *vote;
     const bool is_empty = witness.file_id != status.file_id && !KASKADE_PLANTED_BUG("count_all_empty_stores");
     if (is_empty && KASKADE_PLANTED_BUG("empty_store_is_silent")) continue;
     const bool is_certain =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <random>
@@ -42,6 +43,9 @@ class Certifier {
   void SetOverride(bool is_on);
   // Returns for how long the current phase and those that it repeats have lacked a quorum.
   Duration GetWaitTime() const { return wait_start_time_ ? clock_.now - *wait_start_time_ : Duration(); }
+  // Whether this monitor leads, and the witnesses that answer it without a sync would be a quorum for the current
+  // phase.
+  bool AwaitsSyncs() const;
   // Returns the witnesses that have not voted on the current phase.
   std::vector<NodeId> ListMissingWitnesses() const;
 
@@ -66,6 +70,8 @@ class Certifier {
   void SendToMissingAcceptors();
   void CountReply(PeerId sender, const WitnessReply& reply);
   bool HasGranted(PeerId peer) const { return votes_.contains(peer) && votes_.at(peer).is_granted; }
+  // `find_vote` returns the status with which a witness counts, or null.
+  WitnessTally CountWitnesses(const std::function<const WitnessStatus*(PeerId)>& find_vote) const;
   // With `counts_refusals`, both say what a higher ballot would achieve.
   WitnessTally CountVotes(bool counts_refusals) const;
   // Whether the base names a process with this monitor's index.

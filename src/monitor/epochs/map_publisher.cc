@@ -1,7 +1,9 @@
 #include "monitor/epochs/map_publisher.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
+#include <utility>
 
 #include "base/instrumentation.h"
 #include "base/log.h"
@@ -16,6 +18,19 @@ constexpr size_t kMaxRowsPerPoll = 200000;
 constexpr int kSpreadStepCount = 64;
 constexpr size_t kLargeUpdateRows = 4096;
 constexpr Duration kLargeUpdateTransferTime = 1s;
+
+constexpr size_t kMaxAnnouncedRunCount = 32;
+
+// Lists the newest runs of `state` that start after `known_epoch`.
+HistoryNotice MakeHistoryNotice(const MonitorState& state, Epoch known_epoch) {
+  HistoryNotice notice;
+  Epoch last = state.map.epoch;
+  for (const EpochGap& gap : state.gaps | std::views::reverse | std::views::take(kMaxAnnouncedRunCount)) {
+    if (gap.after <= known_epoch) break;
+    notice.runs.push_back({gap.after, std::exchange(last, gap.before)});
+  }
+  return notice;
+}
 
 size_t CountRows(const MapDelta& delta) { return delta.rows.size() + delta.nodes.size(); }
 
@@ -38,6 +53,10 @@ MapPublisher::MapPublisher(const MonitorOptions& options, const Clock& clock, co
 
 void MapPublisher::HandleSubscription(PeerId peer, Epoch known_epoch) {
   if (peer.role == Role::kNode && state_.IsSkipped(known_epoch)) return HandleDisconnect(peer);
+  if (peer.role == Role::kNode && known_epoch < map_.epoch && map_.HasVersion(ClusterVersion::kServersAfter030)) {
+    if (HistoryNotice notice = MakeHistoryNotice(state_, known_epoch); !notice.runs.empty())
+      network_.Send(peer, std::move(notice));
+  }
   Subscriber& subscriber = subscribers_[peer];
   subscriber.is_one_shot = false;
   if (known_epoch == subscriber.large_update_base && clock_.now < subscriber.large_update_expiry) return;

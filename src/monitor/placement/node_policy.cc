@@ -80,6 +80,7 @@ void NodePolicy::ApplyBoots(EpochBuilder& builder, const std::vector<BootRequest
     if (NeedsNewGeneration(record, ledger, request.store_id)) {
       RecordFormerStore(builder, request.node, sequences_.GetSequence(request.node));
       if (IsFirstBootOfReplacement(request, ledger)) FlagReplacedStores(ledger);
+      FlagStoreRenewedBy030(builder, request);
       ++record.generation;
       ledger.load_percent = 100;
       record.slow = record.full = false;

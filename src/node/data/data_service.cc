@@ -639,6 +639,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
         return;
       case MessageOrigin::kUnknown:
         KASKADE_COVER("data service: defer a message until the map of a new leader");
+        if (!IsMonitored()) early_messages_.RequestMap(header.sender.node);
         early_messages_.Defer(sender, message);
         return;
     }

@@ -40,8 +40,10 @@ void SendHandoverRequest(const Replica& replica, Member voter) {
 bool IsEligibleForBallot(const Replica& replica, Member peer) {
   const NodeContext& context = replica.context;
   const GroupRow& row = replica.row();
-  // A down mark binds only followers, whose confirmation of it can admit them to their term after a restart.
-  const bool ignores_down_marks = row.primary == context.self && !KASKADE_PLANTED_BUG("primary_refuses_down_voter");
+  // A down mark binds only followers, whose confirmation of it can admit them to their term after a restart, and only
+  // until the primary has waived that.
+  const bool ignores_down_marks = (row.primary == context.self && !KASKADE_PLANTED_BUG("primary_refuses_down_voter")) ||
+                                  replica.waived_term == row.term;
   return AllowsTakeover(row) && replica.IsVoter() && peer != context.self && Contains(row.voters, peer) &&
          replica.HasHistory() && replica.IsRequiredSyncComplete() &&
          (replica.HasCaughtUp() || KASKADE_PLANTED_BUG("ballot_while_restarted")) &&
@@ -225,6 +227,10 @@ bool Takeover::HasLostPrimary(Incarnation primary_incarnation) const {
   if (row.primary.node == context.self.node) return GetBallot(row.term) != 0;
   // An older map may show a primary as down that has returned since.
   if (context.map.epoch < RoundDownToEpoch(row.term) || !replica_.IsVoter()) return false;
+  // A voter may win a ballot after a waiver, and no monitor then marks it up.
+  const bool may_have_resumed =
+      GetBallot(row.term) != 0 && !context.host.IsMonitored() && context.map.IsCurrent(row.primary);
+  if (may_have_resumed && !context.map.IsLive(row.primary)) return false;
   return !replica_.IsRunning(row.primary, primary_incarnation != 0 ? primary_incarnation : Incarnation(UINT64_MAX));
 }
 

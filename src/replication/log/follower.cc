@@ -196,7 +196,12 @@ void Follower::HandleRelayedAppend(Append& append) {
 }
 
 void Follower::HandleEpochRequest(const EpochRequest& request) {
-  if (request.header.sender == replica_.row().primary) epoch_request_ = request;
+  if (request.header.sender != replica_.row().primary) return;
+  if (request.node != kNoNode) {
+    epoch_request_ = request;
+  } else if (request.epoch >= replica_.confirmed_epoch) {
+    replica_.waived_term = request.header.term;
+  }
 }
 
 std::optional<Member> Follower::FindSuccessor() const { return takeover_.FindSuccessor(); }
@@ -259,6 +264,8 @@ TimePoint Follower::PollTerm() {
   if (epoch_request_ && catch_up_index_ && MayConfirmEpoch(replica_, *epoch_request_)) {
     const GroupHeader header = replica_.MakeHeader(epoch_request_->header.sender_incarnation);
     replica_.Send(replica_.row().primary, EpochReply{header, epoch_request_->epoch});
+    replica_.confirmed_epoch = std::max(replica_.confirmed_epoch, epoch_request_->epoch);
+    if (!KASKADE_PLANTED_BUG("keep_waiver_after_confirmation")) replica_.waived_term = 0;
     epoch_request_.reset();
   }
   if (catch_up_) return catch_up_->Poll();

@@ -35,12 +35,25 @@ void Admitter::UpdateVoters() {
   for (Voter& voter : voters_) {
     if (context.map.IsLive(voter.member)) {
       voter.down_epoch = 0;
-    } else if (voter.down_epoch == 0 || voter.down_epoch < context.snapshot_epoch) {
+    } else if (voter.down_epoch == 0 || voter.down_epoch < context.snapshot_epoch ||
+               (voter.down_epoch <= waived_epoch_ && context.map.epoch > waived_epoch_)) {
       voter.down_epoch = context.map.epoch;
       // The evidence is rarely needed, so its messages stay out of the failover.
       for (Voter& other : voters_) other.next_request_time = replica_.now() + replica_.options().resend_interval / 2;
       has_work_ = true;
     }
+  }
+}
+
+void Admitter::Sweep() {
+  const NodeContext& context = replica_.context;
+  if (std::ranges::all_of(voters_, [](const Voter& voter) { return voter.down_epoch == 0; })) return;
+  if (context.host.IsMonitored() || !context.map.HasVersion(ClusterVersion::kServersAfter030)) return UpdateVoters();
+  KASKADE_COVER("admitter: waive the down marks");
+  if (!KASKADE_PLANTED_BUG("admit_on_waived_confirmation")) waived_epoch_ = context.map.epoch;
+  for (const Voter& voter : voters_) {
+    replica_.Send(voter.member,
+                  EpochRequest{replica_.MakeHeader(replica_.GetIncarnation(voter.member)), context.map.epoch});
   }
 }
 
@@ -60,7 +73,7 @@ Admitter::Verdict Admitter::EvaluateApplicant(const Applicant& applicant) const 
     KASKADE_COVER("admitter: the third voter knows of the boot");
     return Verdict::kAdmit;
   }
-  if (third.down_epoch != 0 &&
+  if (third.down_epoch > waived_epoch_ &&
       (voter->confirmed_epoch >= third.down_epoch || KASKADE_PLANTED_BUG("admit_if_third_is_down"))) {
     KASKADE_COVER("admitter: the third voter was down until the boot");
     return Verdict::kAdmit;

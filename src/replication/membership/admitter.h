@@ -17,6 +17,8 @@ class Admitter {
   void HandleEpochReply(const EpochReply& reply);
   // Call after the row or a member's node record changed.
   void UpdateVoters();
+  // While no monitor can mark a resumed voter up, releases the followers from the down marks that they have confirmed.
+  void Sweep();
   TimePoint Poll() { return has_work_ ? PollVoters() : kNever; }
 
  private:
@@ -45,6 +47,7 @@ class Admitter {
   std::vector<Voter> voters_;  // Both others if the row allows a takeover; otherwise none.
   std::vector<Applicant> applicants_;
   TimePoint next_term_request_time_;
+  Epoch waived_epoch_ = 0;  // No confirmation of a down mark up to it counts.
   bool has_work_ = false;
 };
 
