@@ -59,6 +59,24 @@ class LargeGroupTest : public testing::Test {
                             .tombstone_retention = 1}};
 };
 
+TEST_F(LargeGroupTest, LoneVoterAppliesTheCommitsThatItsStandInHasJoinedAt) {
+  Evict(2);
+  PutKeys("key", 3);
+  cluster_.PauseSyncs(0, 1min);
+  LimitPages(SIZE_MAX);
+  SetStandIn(3);
+  ASSERT_TRUE(IsLogOnly(3) && !IsVoter(3));
+  cluster_.Crash(0);
+  cluster_.Crash(1);
+  cluster_.SetFilter({});
+  cluster_.GiveUpStore(1);
+  cluster_.Restart(0);
+  cluster_.Appoint(0);
+  cluster_.RunFor(3s);
+  EXPECT_EQ(TryPut(0), ReplyCode::kOk);
+  EXPECT_EQ(cluster_.Read(0, "key2"), "value");
+}
+
 // The parameter is the voter that fails, and that shares its rack with the stand-in.
 class SameRackStandInTest : public LargeGroupTest, public testing::WithParamInterface<NodeId> {};
 

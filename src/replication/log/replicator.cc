@@ -243,7 +243,10 @@ void Replicator::AdvanceCommitIndex() {
   replica_.SetAcknowledgedIndex(stall_mark_.GetCountedIndex());
   LogIndex index = GetQuorumValue(replica_.acknowledged().index, &Progress::durable_index);
   if (KASKADE_PLANTED_BUG("acknowledge_one_copy")) index = std::max(index, log.durable_index());
-  if (index < first_index_) return CommitInheritedEntries(index);
+  if (index < first_index_) {
+    AdoptCommitIndexOfMembers();
+    return CommitInheritedEntries(index);
+  }
   if (log.durable_index() >= first_index_) replica_.MarkCaughtUp();
   if (index <= log.commit_index()) return;
   if (index <= swap_index_ && !replica_.IsRequiredSyncComplete() &&
@@ -253,6 +256,17 @@ void Replicator::AdvanceCommitIndex() {
     replica_.context.counters.peering_commit_us += ToMicroseconds(replica_.now() - start_time_);
   }
   log.CommitThrough(index);
+}
+
+// A restart may have lost commits that a log-only learner has joined at. Its backfill needs a source that has applied
+// them, and a lone voter commits nothing before that learner votes.
+void Replicator::AdoptCommitIndexOfMembers() {
+  if (KASKADE_PLANTED_BUG("ignore_commit_index_of_learner")) return;
+  for (const Progress& progress : members_) {
+    if (progress.log_only_index == 0 || progress.durable_index < first_index_ || progress.commit_index >= first_index_)
+      continue;
+    replica_.log.CommitThrough(std::min(progress.commit_index, progress.log_only_index));
+  }
 }
 
 // An entry of an older term can be on 2 voters and still be replaced by one of a term between its own and this one. But

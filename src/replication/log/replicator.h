@@ -126,6 +126,8 @@ class Replicator {
  private:
   // Returns the highest value that 2 voters, and 2 of the pending voters if there are any, have reached.
   uint64_t GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const;
+  // Applies what a log-only member whose log matches has committed before this term.
+  void AdoptCommitIndexOfMembers();
   // `index` is durable on a commit quorum, and is before the no-op.
   void CommitInheritedEntries(LogIndex index);
   Progress* FindSender(const GroupHeader& header);
