@@ -123,6 +123,7 @@ bug, named after its symptom. [patches/](patches) has code that is not in the pr
 - [Client: large transfers and the cost of each interface](client-transfers.md)
 - [Uploads: each byte leaves the client once](upload-forwarding.md)
 - [Transfers that outlive restarts and avoid silent nodes](surviving-uploads.md)
+- [Leases of blobs](blob-leases.md)
 - [Short queues in a slow link](short-queues.md)
 - [Listings in bounded steps](listing-steps.md)
 - [What a listing costs other requests](listing-cost.md)

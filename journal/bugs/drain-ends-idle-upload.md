@@ -16,8 +16,8 @@ All holders had also deleted the blob in 1 of that tester's 9 runs without a fau
 **`safe-to-destroy`.** Two other model testers stopped the drained nodes as soon as it succeeded, and the upload failed with code 4. The monitors do not know of staged bytes, and the rows no longer name those nodes.
 The command now also asks the named nodes that are up for the new gauge `groups_with_uploads`, and waits until its timeout for that to be 0. That delays it by about 10 s after a large put, and by 2 s for a node that does not answer.
 
-**Still open.** An independent model tester of the read-error and drain fixes suspended the client for over 10 s. `safe-to-destroy` approved the drained nodes, and after they were killed the put exited with 4 (P27, P47).
+**A suspended client.** An independent model tester of the read-error and drain fixes suspended the client for over 10 s. `safe-to-destroy` approved the drained nodes, and after they were killed the put exited with 4 (P27, P47).
 The put also fails if they keep running: a suspended client sends no size queries, so the postponement ends and they delete the staged bytes. The put is not applied. Without the drain it succeeds.
-No fix was tried, for lack of time. `tests/cluster/test_suspended_put_during_drain.py` is expected to fail for both cases.
+A [lease](../blob-leases.md) now keeps the copy, and `safe-to-destroy` waits for it (`tests/cluster/test_suspended_put_during_drain.py`).
 
 **Tests.** `tests/s3/test_slow_put_during_drain.py`.

@@ -24,3 +24,5 @@ The third cause was found by reading. Slowing the links for 8 s during the copy 
 
 Both are in `tests/cluster/test_put_after_drain_with_restarted_copy.py`. `tests/cluster/test_put_with_long_copy.py` shows the limit of 2 minutes, and is expected to fail.
 Its case with 64 MiB at 3 Mbit/s and other writes gives code 4 after about a minute instead, in 2 of 2 runs. So the long timeout does not cover every slow link; that cause has not been traced.
+
+All three ended when [the upload took over the copy](put-waits-for-failed-holder.md).

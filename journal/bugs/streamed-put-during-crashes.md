@@ -8,6 +8,6 @@
 
 **Cost.** Ten small requests a second for each paused upload and holder, until the holder answers or is marked down.
 
-**Open.** The put still fails if the other two voters crash before that copy ends, as on links of 30 Mbit/s. Staged bytes are not durable, and the monitors do not know of them, so `wait-clean` cannot wait for it.
+**Second fix.** The put still failed if the other two voters crashed before that copy ended, as on links of 30 Mbit/s. Staged bytes with a [lease](../blob-leases.md) now outlive a crash, so `wait-clean` need not know of them.
 
-**Test.** `tests/cluster/test_streamed_put_during_crashes.py`, whose case with slow links is expected to fail.
+**Test.** `tests/cluster/test_streamed_put_during_crashes.py`, `tests/cluster/test_streamed_put_during_site_failure.py` and `RetainedBlobTest`.

@@ -71,8 +71,8 @@ Result<json> CallAndCheckVoters(const AdminSession& session, const json& request
   return result;
 }
 
-// The monitors do not know of the bytes that an unfinished put has staged. Repeats `request` until none of `nodes`
-// reports such bytes. A node that does not answer is taken to have none.
+// The monitors do not know of the bytes that an unfinished put has staged, or that an open download reads. Repeats
+// `request` until none of `nodes` reports such bytes. A node that does not answer is taken to have none.
 Result<json> CallAfterUploads(const AdminSession& session, const json& request, const std::vector<NodeId>& nodes) {
   constexpr Duration kInspectionTimeout = 2s;
   constexpr Duration kPollInterval = 200ms;
@@ -95,8 +95,8 @@ Result<json> CallAfterUploads(const AdminSession& session, const json& request, 
         replies, [&](const auto& reply) { return std::ranges::any_of(reply.second.gauges, is_upload_count); });
     if (holder == replies.end()) return result;
     if (is_last_attempt) {
-      return MakeError(StatusCode::kConditionFailed, "node {} may hold the bytes of an unfinished put; try again",
-                       holder->first);
+      return MakeError(StatusCode::kConditionFailed,
+                       "node {} may hold the bytes of an unfinished put or download; try again", holder->first);
     }
   }
 }

@@ -130,14 +130,14 @@ TEST_F(BlobCommitTest, IsServedBeyondItsLeaseButNotIndefinitely) {
   EXPECT_FALSE(result_.has_value());
 }
 
-TEST_F(BlobCommitTest, IsServedOnlyWhileSizeQueriesShowProgress) {
+TEST_F(BlobCommitTest, IsServedOnlyWhileItsCopiesProgress) {
   silent_nodes_ = {1, 2};
+  payload_ = MakePayload(100 * kChunkSize);
   StartCommit();
   silent_nodes_.clear();
-  for (int count = 0; count < 10; ++count) {
-    for (const NodeId node : {1, 2}) staged_[node] += "chunk";
-    StageFor(1s);
-  }
+  for (const TimePoint end_time = clock_.now + 10s; clock_.now < end_time; AdvanceTime(200ms)) StageChunks();
+  ASSERT_LT(staged_[1].size(), payload_.size());
+  hung_nodes_ = {1, 2};
   EXPECT_TRUE(scope_->IsBeingServed());
   StageFor(4s);
   EXPECT_FALSE(scope_->IsBeingServed());

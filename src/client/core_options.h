@@ -72,7 +72,7 @@ struct ClientCoreOptions {
   bool forwards_uploads = true;  // See Config::forward_uploads.
   // Up to this many chunks, the first node forwards to both others, which saves a hop. Beyond it they form a chain.
   uint32_t max_star_chunks = 1;
-  // How often an open download tells the holders to keep its version. Well below DiskStoreOptions::blob_retention.
+  // How often an open transfer tells the holders to keep its blob. Below GroupOptions::abandoned_blob_timeout.
   Duration blob_keep_alive_interval = 3s;
   Duration lag_timeout = 150ms;  // A transfer leaves a node that makes no progress for this long, if it has others.
 

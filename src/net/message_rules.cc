@@ -47,7 +47,7 @@ constexpr bool kIsOneOf = mp_contains<mp_list<Types...>, T>::value;
 
 template <typename T>
 constexpr Routes GetRoutes() {
-  if (kIsOneOf<T, ReadRequest, StageRequest, ListRequest, RelayRequest>) return kClientToNode;
+  if (kIsOneOf<T, ReadRequest, StageRequest, ListRequest, RelayRequest, LeaseRequest>) return kClientToNode;
   if (kIsOneOf<T, ReadReply, StageReply>) return kNodeToClient;
   if (kIsOneOf<T, FeedPollRequest, FeedPageRequest>) return kClientToNode | kIndexToNode;
   if (kIsOneOf<T, FeedPollReply, FeedPageReply>) return kNodeToClient | kNodeToIndex;

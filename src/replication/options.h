@@ -45,6 +45,9 @@ struct GroupOptions {
   Duration blob_expiry = 300s;            // After this time a complete blob that no write used is released.
   // An incomplete blob is deleted this long after its client has closed a connection, unless that client sends again.
   Duration abandoned_blob_timeout = 5s;
+  // A lease ends after that time too. A reset may come from a partition, so it takes a client's default timeout more.
+  Duration reset_client_timeout = 65s;
+  Duration silent_client_timeout = 10min;  // Of a lease whose client has closed no connection, and may be suspended.
 
   // The next append carries the commit index. A sweep sends it alone if there was none for this time; no reply to a
   // client waits for that, and each notice wakes two nodes (journal/wake-ups.md).

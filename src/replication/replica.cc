@@ -23,6 +23,7 @@ Replica::Replica(const Replica& parent, GroupId child, GroupRow row)
     : context(parent.context),
       group(child),
       log(parent.log, child),
+      blob_leases(parent.blob_leases, child),
       download_time(parent.download_time),
       upload_time(parent.upload_time),
       log_only(parent.log_only ? std::make_unique<LogOnlyState>(*parent.log_only) : nullptr),

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "map/quorum.h"
+#include "objects/uploads/blob_leases.h"
 #include "replication/catch_up/log_only.h"
 #include "replication/log/log.h"
 #include "replication/node_context.h"
@@ -137,6 +138,8 @@ class Replica {
   NodeContext& context;
   const GroupId group;
   GroupLog log;
+  BlobLeases blob_leases{context, group};
+  // These two stand for the transfers without a lease: short ones, and those of earlier releases.
   TimePoint download_time = TimePoint::min();  // Of the latest request of a client for a blob.
   TimePoint upload_time = TimePoint::min();    // Of the latest request for a blob that no write has used yet.
   bool may_have_copied_records = true;         // Rule C: past the commit index. See FindCopiedRecord.

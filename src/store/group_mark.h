@@ -34,12 +34,14 @@ inline constexpr GroupMarkKind kForkMarkKind{"forked", LogIndex{1} << 36};
 inline constexpr GroupMarkKind kVerifiedRangeKind{"verified", LogIndex{1} << 40};
 inline constexpr GroupMarkKind kPayloadFloorKind{"payload floor", LogIndex{1} << 41};
 inline constexpr GroupMarkKind kLeadingTimeFloorKind{"time ahead", LogIndex{1} << 45};
+inline constexpr GroupMarkKind kBlobLeasesKind{"leases", LogIndex{3} << 47};
+inline constexpr GroupMarkKind kBlobExpiriesKind{"expiries", LogIndex{3} << 48};
 inline constexpr GroupMarkKind kLogOnlyMarkKind{"log-only", 1, kLogOnlyGroup};
 
 // Rule Y4: the children of a split group inherit these.
-inline constexpr GroupMarkKind kGroupMarkKinds[] = {kSkipMarkKind,    kTermEndsKind,        kTimeFloorKind,
-                                                    kForkMarkKind,    kVerifiedRangeKind,   kPayloadFloorKind,
-                                                    kLogOnlyMarkKind, kLeadingTimeFloorKind};
+inline constexpr GroupMarkKind kGroupMarkKinds[] = {
+    kSkipMarkKind,     kTermEndsKind,    kTimeFloorKind,        kForkMarkKind,   kVerifiedRangeKind,
+    kPayloadFloorKind, kLogOnlyMarkKind, kLeadingTimeFloorKind, kBlobLeasesKind, kBlobExpiriesKind};
 
 // A mark that holds one encodable `Value`.
 template <typename Value>

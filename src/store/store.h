@@ -293,6 +293,9 @@ class Store {
   virtual void CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c,
                             std::function<void(Status)> done) = 0;
   virtual bool HasCompleteBlob(GroupId group, RequestId blob) const = 0;
+  // Call every second while a transfer needs `blob`. If it is replaced, that counts as a read. If it is incomplete, the
+  // store tries to keep it through a crash. Returns whether it is incomplete, unused or replaced, without any I/O.
+  virtual bool RetainBlob(GroupId group, RequestId blob) = 0;
   // Returns the key of the replaced record whose blob is still readable. A restart may forget it.
   virtual std::optional<std::string> FindReplacedKey(GroupId /*group*/, RequestId /*blob*/) const {
     return std::nullopt;

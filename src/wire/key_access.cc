@@ -58,6 +58,7 @@ bool MayAccessKeys(PeerId sender, const ClusterMap& map, const Message& message)
                  [](const WriteRequest& write) { return IsPrivileged(write); },
                  [](const StageRequest& stage) { return IsPrivileged(stage.blob); },
                  [](const ForwardedStageRequest& forwarded) { return IsPrivileged(forwarded.stage.blob); },
+                 [](const LeaseRequest& request) { return IsPrivileged(request.lease.id); },
                  [](const ListRequest& list) { return IsS3Key(list.prefix); },
                  [](const DelimitedListRequest& delimited) { return IsS3Key(delimited.list.prefix); },
                  [](const RelayRequest& relay) {

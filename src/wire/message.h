@@ -101,7 +101,9 @@ using MessageVariant = std::variant<
     // monitor_messages.h
     PairCheckRequest, PairCheckReply,
     // control_messages.h
-    HistoryNotice>;
+    HistoryNotice,
+    // stage_messages.h
+    LeaseRequest>;
 
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.

@@ -7,7 +7,8 @@
 
 namespace kaskade {
 
-// The gauge of an InspectReply that counts the groups in which an unfinished put may have staged bytes.
+// The gauge of an InspectReply that counts the groups in which an unfinished put may have staged bytes, or a download
+// holds a lease.
 inline constexpr const char* kUploadGroupsGauge = "groups_with_uploads";
 
 struct StageHop {
@@ -26,6 +27,20 @@ struct ForwardedStageRequest {
   // lacks them, it sends a PayloadReply with the tag of the first hop.
   uint32_t copy_length = 0;
   std::optional<uint64_t> client;  // Set by the first node.
+};
+
+struct BlobLease {
+  bool IsUpload() const { return id == blob; }
+
+  RequestId id;  // Of the transfer.
+  RequestId blob;
+  uint64_t key_hash = 0;  // It names the group, also after splits.
+};
+
+// Rule L, from cluster version 4: takes, renews or ends a lease. There is no reply.
+struct LeaseRequest {
+  BlobLease lease;
+  bool is_end = false;
 };
 
 }  // namespace kaskade

@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from cluster.known_issues import mark_known_issue
 from cluster.test_put_ending_after_drain import run_put_beyond_drain
 from promises.markers import requires_rounds
 
@@ -12,13 +11,7 @@ SLOW_MBIT_PER_S = 3
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    ("size_mib", "initial_mbit_per_s"),
-    [
-        pytest.param(8, SLOW_MBIT_PER_S, marks=mark_known_issue("the blob is reported as missing", is_certain=False)),
-        (32, 30),
-    ],
-)
+@pytest.mark.parametrize(("size_mib", "initial_mbit_per_s"), [(8, SLOW_MBIT_PER_S), (32, 30)])
 def test_put_that_ends_after_a_drain_outlives_late_chunks(start_cluster, size_mib, initial_mbit_per_s):
     cluster = start_cluster(nodes=6, groups=1)
     with run_put_beyond_drain(cluster, size_mib, timeout_s=60, mbit_per_s=initial_mbit_per_s):

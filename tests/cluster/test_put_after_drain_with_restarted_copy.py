@@ -6,14 +6,11 @@ import time
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import mark_known_issue
 from cluster.test_put_after_drain_on_slow_links import SLOW_MBIT_PER_S
 from cluster.test_put_ending_after_drain import MIB, run_put_beyond_drain
 from cluster.test_streamed_put_during_crashes import count_staged_bytes
 from promises.faults import apply_faults
 from promises.markers import requires_rounds
-
-REASON = "only a size above the highest one of a voter counts as progress"
 
 
 def wait_for_copies(cluster, size_mib):
@@ -51,7 +48,7 @@ def test_put_outlives_restarts_of_the_sources(start_cluster, has_slow_period):
 
 
 @requires_rounds
-@pytest.mark.parametrize("restart_count", [1, pytest.param(2, marks=mark_known_issue(REASON, is_certain=False))])
+@pytest.mark.parametrize("restart_count", [1, 2])
 def test_put_outlives_restarts_of_the_new_voters(start_cluster, restart_count):
     cluster = start_cluster(nodes=6, groups=1)
     with run_put_beyond_drain(cluster, size_mib=48, timeout_s=10, mbit_per_s=30):

@@ -4,14 +4,12 @@ import time
 
 import pytest
 
-from cluster.known_issues import mark_known_issue
 from cluster.test_put_after_drain_on_slow_links import SLOW_MBIT_PER_S
 from cluster.test_put_ending_after_drain import run_put_beyond_drain
 from promises.markers import requires_rounds
 
 
 @requires_rounds
-@mark_known_issue("a write does not outlast a very slow or very long copy of its blob", is_certain=False)
 @pytest.mark.parametrize(("size_mib", "mbit_per_s"), [(64, SLOW_MBIT_PER_S), (320, 15)])
 def test_put_outlasts_the_retention_of_results(start_cluster, size_mib, mbit_per_s):
     cluster = start_cluster(nodes=6, groups=1)

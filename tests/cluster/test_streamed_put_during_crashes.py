@@ -5,20 +5,19 @@ import subprocess
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.markers import requires_rounds
 
 MIB = 2**20
 NODES = range(3)
-REASON = "wait-clean does not wait for the copy of staged bytes to a restarted voter"
 
 
 def count_staged_bytes(cluster, node):
     return sum(path.stat().st_size for path in cluster.directory.glob(f"node-{node}/data/staging/*"))
 
 
-@requires_rounds  # The copy to a restarted voter must be faster than the next two crashes.
-@pytest.mark.parametrize("is_link_slow", [False, pytest.param(True, marks=mark_known_issue(REASON, is_certain=False))])
+@requires_rounds
+@pytest.mark.parametrize("is_link_slow", [False, True])
 def test_put_from_a_pipe_outlives_consecutive_crashes(start_cluster, is_link_slow):
     cluster = start_cluster(nodes=3, groups=1)
     data = bytes(range(256)) * (24 * MIB // 256)

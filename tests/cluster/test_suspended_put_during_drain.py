@@ -6,7 +6,7 @@ from subprocess import PIPE
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.processes import kill_child, pause_process
 from promises.markers import requires_rounds
 from s3.endpoint import generate_bytes
@@ -15,14 +15,7 @@ SUSPENSION_TIME_S = 20
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    ("drains_voters", "kills_voters"),
-    [
-        (False, False),
-        pytest.param(True, False, marks=mark_known_issue("former voters delete the staged bytes", is_certain=False)),
-        pytest.param(True, True, marks=mark_known_issue("safe-to-destroy ignores a silent client", is_certain=False)),
-    ],
-)
+@pytest.mark.parametrize(("drains_voters", "kills_voters"), [(False, False), (True, False), (True, True)])
 def test_suspended_put_outlives_the_drain_of_its_voters(start_cluster, drains_voters, kills_voters):
     cluster = start_cluster(nodes=6, groups=1)
     voters = [f"node:{node}" for node in cluster.run_json("locate", "key")["voters"]]

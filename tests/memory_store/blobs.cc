@@ -95,6 +95,11 @@ void MemoryStore::CompleteBlob(GroupId group, RequestId blob, uint64_t size, uin
   });
 }
 
+bool MemoryStore::RetainBlob(GroupId group, RequestId blob) {
+  if (incomplete_blobs_.contains({group, blob}) || replaced_blobs_.contains({group, blob})) return true;
+  return HasCompleteBlob(group, blob) && GetGroup(group).FindBlobUser(blob) == nullptr;
+}
+
 std::vector<RequestId> MemoryStore::ListUnusedBlobs(GroupId group) const {
   std::vector<RequestId> unused;
   for (const auto& [blob, payload] : GetGroup(group).blobs) {

@@ -127,6 +127,8 @@ class MemoryStore : public Store {
                     std::function<void(Status)> done) override;
   bool HasCompleteBlob(GroupId group, RequestId blob) const override { return FindBlob(group, blob) != nullptr; }
   std::vector<RequestId> ListUnusedBlobs(GroupId group) const override;
+  // It keeps no blob for longer.
+  bool RetainBlob(GroupId group, RequestId blob) override;
 
  private:
   using BlobKey = std::pair<GroupId, RequestId>;

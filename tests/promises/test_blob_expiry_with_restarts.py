@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.faults import apply_faults, send_signal
 from promises.markers import requires_rounds
@@ -16,9 +16,7 @@ INTERVAL_COUNT = 2  # Together they exceed GroupOptions::blob_expiry by 60 s.
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "restarts_node", [False, pytest.param(True, marks=mark_known_issue("expiry times are only in memory"))]
-)
+@pytest.mark.parametrize("restarts_node", [False, True])
 def test_unused_blobs_expire_on_a_node_that_restarts(start_cluster, restarts_node):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.put_object("key", b"value")

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
+from cluster.known_issues import assert_promise
 from s3.endpoint import MIB, Endpoint, format_header, generate_bytes
 
 
@@ -20,7 +20,7 @@ def read_response(connection, response, finished):
 
 
 @pytest.mark.long
-@parametrize_trigger(mark_known_issue("a restarted former member forgets the download", is_certain=False))
+@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_download_of_a_deleted_object_completes(start_cluster, has_trigger):
     cluster, data = start_cluster(groups=1, s3=True), generate_bytes(24 * MIB)
     endpoint, response, finished = Endpoint.from_cluster(cluster), bytearray(), threading.Event()

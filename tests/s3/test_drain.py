@@ -7,7 +7,7 @@ import time
 from botocore.exceptions import BotoCoreError
 from urllib3.exceptions import HTTPError
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.processes import pause_process
 from s3.endpoint import MIB, Endpoint, generate_bytes
 
@@ -43,7 +43,6 @@ def test_download_of_a_replaced_object_outlives_the_drain_of_its_holders(start_c
     check_download(cluster, drain_holders)
 
 
-@mark_known_issue("nodes drop a replaced version that a paused gateway has not read for 10 s", is_certain=False)
 def test_download_of_a_replaced_object_outlives_a_pause_of_its_gateway(start_cluster):
     cluster = start_cluster(nodes=3, groups=4, s3=True)
 

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.markers import requires_rounds
 from s3.endpoint import run_gateway
 from s3.test_stuck_uploads import BUCKET, find_voters_by_key
@@ -15,13 +15,7 @@ PUT_COUNT = 3
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "idle_upload_count",
-    [
-        pytest.param(0, marks=mark_known_issue("repeated chunks delay them", is_certain=False)),
-        pytest.param(5, marks=mark_known_issue("the watchdog cancels them", is_certain=False)),
-    ],
-)
+@pytest.mark.parametrize("idle_upload_count", [0, 5])
 def test_overtaken_uploads_keep_their_memory_on_slow_links(start_cluster, idle_upload_count):
     cluster = start_cluster(nodes=6, racks=3, groups=48, s3=True)
     options = ("--memory-budget-mib=128", "--stall-timeout-s=600", "--request-timeout-s=600")
@@ -44,7 +38,5 @@ def test_overtaken_uploads_keep_their_memory_on_slow_links(start_cluster, idle_u
         responses = [put.result() for put in slow_puts if not isinstance(put.exception(), TimeoutError)]
     failures = [response for response in responses if response[0] != 200]
     description = f"{len(failures)} of {PUT_COUNT} puts failed: {failures[:1]}"
-    # An error response is a known issue only while memory is scarce.
-    assert idle_upload_count > 0 or not failures, description
     assert_promise(not failures, description)
     assert_promise(len(responses) == PUT_COUNT, f"{PUT_COUNT - len(responses)} of {PUT_COUNT} puts timed out")

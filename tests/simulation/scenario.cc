@@ -37,6 +37,8 @@ void DrawGroupOptions(KeyedRandom& random, GroupOptions& group) {
   group.min_eviction_ratio = 0;  // Its payloads are small.
   group.blob_expiry = random.DrawDuration(200ms, 2s);
   group.abandoned_blob_timeout = random.Fork("abandoned blobs").DrawDuration(10ms, 1s);
+  group.reset_client_timeout = 13 * group.abandoned_blob_timeout;
+  group.silent_client_timeout = random.Fork("leases").DrawDuration(10ms, 2s);
   group.sweep_interval = random.DrawDuration(20ms, 500ms);
   ShrinkLimit(random, group.max_running_catch_ups, 1, 3);
   ShrinkLimit(random, group.recovery_batch_objects, 1, 4);

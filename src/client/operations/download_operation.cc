@@ -83,13 +83,18 @@ void DownloadOperation::WaitForData(Callback<Result<Bytes>> done) {
 
 void DownloadOperation::Abandon() {
   abandoned_ = true;
-  if (!done_) Stop();
+  if (!done_) EndDownload();
+}
+
+void DownloadOperation::EndDownload() {
+  EndLease();
+  Stop();
 }
 
 void DownloadOperation::Fail(const Status& cause) {
   // The timeout also ends the wait for the holders of a replaced version.
   if (cause.code() == StatusCode::kUnavailable && replacement_time_ != kNever) return Fail(MakeReplacementError());
-  Stop();
+  EndDownload();
   error_ = cause.AddContext(fmt::format("download from group {}", group_));
   if (cause.code() == StatusCode::kUnavailable && ticket_.IsQueued() && pieces_.empty()) {
     error_ = error_.AddContext("overload: other transfers fill the client's window");
@@ -114,7 +119,7 @@ bool DownloadOperation::HasAllPieces() const {
 
 void DownloadOperation::Advance() {
   DeliverData();
-  if (abandoned_ && !done_) Stop();
+  if (abandoned_ && !done_) EndDownload();
   if (!IsRunning()) return;
   if (IsDue(first_read_deadline_)) ReserveUnreadPiece();
   if (done_ && stall_handler_) ReportStall();
@@ -123,7 +128,11 @@ void DownloadOperation::Advance() {
   BalanceSource();
   AddPieces();
   // Before its first chunk, a replaced object only costs a restart.
-  if (ticket_.has_started && (!HasAllPieces() || next_offset_ < end_offset_)) KeepBlobAlive();
+  if (record_.blob && ticket_.has_started && (!HasAllPieces() || next_offset_ < end_offset_)) {
+    context_.map.HasVersion(ClusterVersion::kServersAfter030) ? UpdateLease() : KeepBlobAlive();
+  } else {
+    EndLease();
+  }
   if (HasAllPieces()) return;
   SendRequests();
   RefreshMapIfStuck(progress_time_);
@@ -340,10 +349,21 @@ std::vector<Member> DownloadOperation::ListLiveHolders() const {
   return holders;
 }
 
-// A node drops a replaced blob that nobody has read for a while. The reader may pause, and any holder may become the
-// source, so each gets a read of one byte. No piece has tag 0, so the replies are ignored.
+// Any holder may become the source. A download that can start again, or has requested all its bytes, takes a lease only
+// if it is slow.
+void DownloadOperation::UpdateLease() {
+  const bool is_short = is_restartable_ || next_offset_ == end_offset_;
+  if ((!HasLease() && is_short && !IsDue(keep_alive_time_)) || !IsLeaseDue()) return;
+  if (!lease_id_) lease_id_ = context_.CreateRequestId();
+  std::vector<NodeId> nodes;
+  for (const Member holder : ListLiveHolders()) nodes.push_back(holder.node);
+  KeepLease(*lease_id_, record_.blob.value(), nodes);
+}
+
+// Without leases, a node drops a replaced blob that nobody has read for a while. So each holder gets a read of one
+// byte. No piece has tag 0, so the replies are ignored.
 void DownloadOperation::KeepBlobAlive() {
-  if (!record_.blob || !IsDue(keep_alive_time_)) return;
+  if (!IsDue(keep_alive_time_)) return;
   KASKADE_COVER("client_download_keeps_blob_alive");
   const bool is_waiting = !HasAllPieces();
   for (const Member holder : ListLiveHolders()) {

@@ -71,7 +71,9 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   NodeId FindNodeWithEndedStore() const;
   void CheckForLostPayload();
   void SendRequests();
+  void UpdateLease();
   void KeepBlobAlive();
+  void EndDownload();
   std::vector<Member> ListHolders() const;
   std::vector<Member> ListLiveHolders() const;
 
@@ -100,6 +102,7 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   TimePoint progress_time_;
   TimePoint source_time_;  // Since when `source_` owes its next reply.
   TimePoint keep_alive_time_;
+  std::optional<RequestId> lease_id_;
   bool is_checking_version_ = false;
 
   std::function<void()> stall_handler_;

@@ -39,6 +39,29 @@ bool TransferOperation::IsResponsive(NodeId node) const {
          context_.health.GetLastMessageTime(node) > now - 2 * context_.read_hedge_delay.GetDelay();
 }
 
+void TransferOperation::KeepLease(RequestId id, RequestId blob, std::span<const NodeId> nodes) {
+  const bool is_due = IsLeaseDue();
+  if (!is_due && std::ranges::is_permutation(nodes, lease_nodes_)) return;
+  lease_ = {.id = id, .blob = blob, .key_hash = key_hash_};
+  const auto send_request = [&](NodeId node, bool is_end) {
+    if (context_.map.GetNode(node).up) context_.network.Send(MakeNodePeer(node), LeaseRequest{lease_, is_end});
+  };
+  for (const NodeId node : lease_nodes_) {
+    if (!Contains(nodes, node)) send_request(node, /*is_end=*/true);
+  }
+  for (const NodeId node : nodes) {
+    if (is_due || !Contains(lease_nodes_, node)) send_request(node, /*is_end=*/false);
+  }
+  lease_nodes_.assign(nodes.begin(), nodes.end());
+  if (is_due) lease_renewal_time_ = context_.clock.now + context_.options.blob_keep_alive_interval;
+  IsLeaseDue();
+}
+
+void TransferOperation::EndLease() {
+  if (HasLease()) KeepLease(lease_.id, lease_.blob, {});
+  lease_renewal_time_ = TimePoint::min();
+}
+
 void TransferOperation::RecordChunkTime(TimePoint wait_time) {
   const Duration time = std::min(context_.clock.now - wait_time, context_.options.resend_interval);
   chunk_time_ = std::max(time, chunk_time_ * 7 / 8);

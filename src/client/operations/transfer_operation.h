@@ -1,5 +1,8 @@
 #pragma once
 
+#include <span>
+#include <vector>
+
 #include "client/client_context.h"
 #include "kaskade/batch.h"
 
@@ -47,6 +50,13 @@ class TransferOperation : public ClientOperation {
                          context_.GetTransferScheduler(RequestKind::kWrite).GetQueueingDelay()});
   }
 
+  // Rule L: has exactly `nodes` keep `blob` for the transfer `id`, also while this process is suspended. Call it in
+  // each Advance, or at least when IsLeaseDue. Requires: cluster version 4.
+  void KeepLease(RequestId id, RequestId blob, std::span<const NodeId> nodes);
+  void EndLease();
+  bool HasLease() const { return !lease_nodes_.empty(); }
+  bool IsLeaseDue() { return IsDue(lease_renewal_time_); }
+
   bool IsBeingServed() const override;
 
   GroupId group_;  // It may have been split since.
@@ -55,6 +65,9 @@ class TransferOperation : public ClientOperation {
   const uint64_t key_hash_;
   TimePoint next_ping_time_ = TimePoint::min();
   Duration chunk_time_{};
+  BlobLease lease_;
+  std::vector<NodeId> lease_nodes_;
+  TimePoint lease_renewal_time_ = TimePoint::min();
 };
 
 }  // namespace kaskade

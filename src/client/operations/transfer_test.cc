@@ -138,7 +138,7 @@ TEST_F(FanOutTest, DropsTheLastSpareAtOnceIfItHasLeftTheGroup) {
   StartPut();
   GroupRow row = MakeRow(kEpoch, 0);
   row.version = RowVersion(kEpoch + 1);
-  row.voters = {MakeMember(0), MakeMember(1), MakeMember(3)};
+  row.voters = {MakeMember(0)};  // The write would wait for the copy to a new voter.
   const auto requests = TakeRequests<StageRequest>();
   ASSERT_THAT(GetNodes(requests), ElementsAre(0, 2));
   Deliver(0, StageReply{MakeHeader(requests[0].request.header.tag), kChunkSize});
@@ -230,6 +230,46 @@ TEST_P(UploadTest, GoesOnWithOneHolder) {
   StartPut();
   silent_nodes_ = {0, 1};
   EXPECT_THAT(StageUntilWrite().blob_holders, ElementsAre(2));
+}
+
+TEST_P(UploadTest, PutStagesItsBytesAgainIfItsOnlyHolderFailsDuringTheWrite) {
+  StartPut();
+  silent_nodes_ = {0, 1};
+  const WriteRequest first = StageUntilWrite();
+  ASSERT_THAT(first.blob_holders, ElementsAre(2));
+  silent_nodes_ = {2};
+  StageFor(8s);
+  EXPECT_EQ(staged_[0], payload_);
+  EXPECT_EQ(staged_[1], payload_);
+  TakeRequests<WriteRequest>();
+  const WriteRequest retry = StageUntilWrite();
+  EXPECT_EQ(retry.request, first.request);
+  EXPECT_EQ(retry.issued_unix_us, first.issued_unix_us);
+  EXPECT_THAT(retry.blob_holders, testing::IsSupersetOf({0, 1}));
+}
+
+TEST_P(UploadTest, WriteWaitsForASecondVoterThatAnswersPings) {
+  SetNodeUp(0, false);
+  hung_nodes_ = {1};
+  StartPut();
+  StageFor(5s);
+  EXPECT_THAT(TakeRequests<WriteRequest>(), IsEmpty());
+  hung_nodes_.clear();
+  EXPECT_THAT(StageUntilWrite().blob_holders, testing::UnorderedElementsAre(1, 2));
+}
+
+TEST_P(UploadTest, WriteStartsOnceTwoNewVotersHoldTheBlob) {
+  ASSERT_TRUE(WritePayload().ok());
+  std::optional<Status> prepared;
+  upload_->Prepare(StoreIn(prepared));
+  while (!prepared) StageChunks();
+  GroupRow row = MakeRow(kEpoch + 1, 3);
+  row.primary = MakeMember(3);
+  row.voters = {MakeMember(3), MakeMember(4), MakeMember(5)};
+  Deliver(5, MakeMapUpdate({.base_epoch = kEpoch, .epoch = kEpoch + 1, .rows = {{0, row}}}));
+  upload_->Finish({}, StoreIn(result_));
+  const TargetSet holders = StageUntilWrite().blob_holders;
+  EXPECT_GE(std::ranges::count_if(holders, [&](NodeId node) { return node >= 3 && staged_[node] == written_; }), 2);
 }
 
 TEST_P(UploadTest, ResumesAfterAllConnectionsAreReset) {
@@ -348,6 +388,14 @@ TEST_P(UploadTest, FullDisksFailThePut) {
   full_nodes_ = {0, 1, 2};
   StartPut();
   for (int step = 0; step < 5000; ++step) StageChunks();
+  EXPECT_EQ(result_.value().code(), StatusCode::kNoSpace);
+}
+
+TEST_P(UploadTest, TwoFullDisksFailThePutBeforeItsWrite) {
+  full_nodes_ = {1, 2};
+  StartPut();
+  StageFor(options_.refusal_timeout + 1s);
+  EXPECT_THAT(TakeRequests<WriteRequest>(), IsEmpty());
   EXPECT_EQ(result_.value().code(), StatusCode::kNoSpace);
 }
 

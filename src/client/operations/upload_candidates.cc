@@ -12,6 +12,8 @@ namespace {
 
 // A request of a candidate is overdue after this many resend intervals.
 constexpr int kTimeoutFactor = 4;
+// The first step of a copy has this size. It doubles or halves until a step takes from half of that timeout to all.
+constexpr uint32_t kMinCopySize = 64 * 1024;
 // After repeated failures, copies go through the client for this many resend intervals.
 constexpr int kDirectFactor = 32;
 
@@ -30,8 +32,8 @@ void UploadOperation::AdvanceCandidates() {
       candidates_.push_back({.member = voter});
     }
   }
-  // Nodes copy a complete blob from each other.
-  if (std::ranges::any_of(holders_, &Holder::complete) && !IsAwaitingSecondHolder()) return;
+  // The third voter copies a complete blob by itself.
+  if (std::ranges::any_of(holders_, &Holder::complete) && !NeedsCopies()) return;
   for (auto candidate = candidates_.begin(); candidate != candidates_.end();) {
     candidate = AdvanceCandidate(*candidate) ? candidates_.erase(candidate) : candidate + 1;
   }
@@ -70,22 +72,34 @@ bool UploadOperation::AdvanceCandidate(Candidate& candidate) {
   return false;
 }
 
-// A former voter keeps its copy of the group for as long as it gets chunks or size queries (rule C).
+// A former voter keeps its copy of the group for as long as it is a holder (rule C).
 bool UploadOperation::FreeHolderSlot() {
   if (holders_.size() < holders_.capacity()) return true;
-  const auto former_voter = std::ranges::find_if(
-      holders_, [&](const Holder& holder) { return !holder.complete && !Contains(GetRow().voters, holder.member); });
-  if (former_voter == holders_.end()) return false;
+  const auto get_order = [&](const Holder& holder) {
+    return std::pair(Contains(GetRow().voters, holder.member), holder.complete);
+  };
+  const auto former_voter = std::ranges::min_element(holders_, {}, get_order);
+  if (Contains(GetRow().voters, former_voter->member)) return false;
   holders_.erase(former_voter);
   return true;
 }
 
 void UploadOperation::CopyNextChunk(Candidate& candidate) {
   const NodeId node = candidate.member.node;
-  const NodeId source = ChooseSource(candidate);
+  const NodeId source = candidate.source = ChooseSource(candidate);
   const uint64_t offset = *candidate.staged_size;
-  const auto length = static_cast<uint32_t>(std::min<uint64_t>(context_.options.chunk_size, window_offset_ - offset));
+  candidate.copy_size = std::min(std::max(candidate.copy_size, kMinCopySize), context_.options.chunk_size);
+  const auto length = static_cast<uint32_t>(std::min<uint64_t>(candidate.copy_size, window_offset_ - offset));
   candidate.tag = CreateTag();
+  // The write waits for this copy, and the holder may have failed.
+  if (is_replayable_ && NeedsCopies()) {
+    const Bytes data = input_.Slice(offset, length);
+    return SendForCandidate(candidate, node,
+                            StageRequest{.header = MakeHeader(candidate.tag),
+                                         .blob = blob_,
+                                         .offset = offset,
+                                         .chunk = {.data = data, .crc32c = ComputeCrc32c(data.view())}});
+  }
   if (AcceptsForwarding(source) && AcceptsForwarding(node) && context_.clock.now >= candidate.direct_end_time) {
     return SendForCandidate(candidate, source,
                             ForwardedStageRequest{.stage = {.header = MakeHeader(0), .blob = blob_, .offset = offset},
@@ -99,11 +113,20 @@ void UploadOperation::CopyNextChunk(Candidate& candidate) {
 }
 
 NodeId UploadOperation::ChooseSource(const Candidate& candidate) const {
-  for (size_t count = 0; count < holders_.size(); ++count) {
+  // A node that is no source yet comes first, so that concurrent copies use different links.
+  const auto get_cost = [&](const Member& source) {
+    const auto is_reader = [&](const Candidate& other) {
+      return &other != &candidate && other.tag != 0 && other.source == source.node;
+    };
+    return std::pair(!context_.map.IsLive(source) || context_.health.IsSuspect(source.node),
+                     candidate.failure_count == 0 ? std::ranges::count_if(candidates_, is_reader) : 0);
+  };
+  Member best = holders_[candidate.failure_count % holders_.size()].member;
+  for (size_t count = 1; count < holders_.size(); ++count) {
     const Member source = holders_[(candidate.failure_count + count) % holders_.size()].member;
-    if (context_.map.IsLive(source) && !context_.health.IsSuspect(source.node)) return source.node;
+    if (get_cost(source) < get_cost(best)) best = source;
   }
-  return holders_[candidate.failure_count % holders_.size()].member.node;
+  return best.node;
 }
 
 // That is no failure of `candidate`, so the window goes on waiting for it.
@@ -117,7 +140,7 @@ void UploadOperation::SendForCandidate(Candidate& candidate, NodeId node, Messag
   candidate.send_time = context_.clock.now;
   // The timeout grows, so that a slow link works too.
   const int factor = kTimeoutFactor << std::min(candidate.failure_count, 2U);
-  candidate.next_send_time = context_.clock.now + factor * context_.options.resend_interval;
+  candidate.next_send_time = context_.clock.now + factor * context_.options.resend_interval + 2 * candidate.copy_time;
   context_.network.Send(MakeNodePeer(node), std::move(request));
 }
 
@@ -149,11 +172,16 @@ void UploadOperation::HandleCandidateReply(const StageReply& reply) {
   const auto candidate = std::ranges::find(candidates_, reply.header.tag, &Candidate::tag);
   if (candidate == candidates_.end()) return;
   if (reply.header.row) context_.map_cache.LearnRow(GetGroup(), *reply.header.row);
+  if (candidate->staged_size) candidate->is_full = reply.header.code == ReplyCode::kNoSpace;
   if (reply.header.code != ReplyCode::kOk) return RecordFailure(*candidate);
   if (candidate->staged_size) {
     if (reply.staged_size <= *candidate->staged_size) return RecordFailure(*candidate);
     candidate->failure_count = 0;
-    if (holders_.size() == 1) RecordProgress();  // The window waits for this copy.
+    candidate->copy_time = context_.clock.now - candidate->send_time;
+    const Duration timeout = kTimeoutFactor * context_.options.resend_interval;
+    if (2 * candidate->copy_time < timeout) candidate->copy_size *= 2;
+    if (candidate->copy_time > timeout) candidate->copy_size /= 2;
+    if (holders_.size() == 1 || NeedsCopies()) RecordProgress();  // The window or the write waits for this copy.
   }
   candidate->staged_size = reply.staged_size;
   candidate->tag = 0;
@@ -167,6 +195,7 @@ void UploadOperation::RecordFailure(Candidate& candidate) {
   }
   candidate = {.member = candidate.member,
                .failure_count = candidate.failure_count + 1,
+               .is_full = candidate.is_full,
                .next_send_time = context_.ComputeResendTime(candidate.failure_count),
                .direct_end_time = candidate.direct_end_time};
 }

@@ -1,6 +1,7 @@
 #include "client/operations/upload_operation.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cstring>
 #include <memory>
 
@@ -10,6 +11,7 @@
 #include "client/object_codec.h"
 #include "client/operations/put_request.h"
 #include "client/operations/write_operation.h"
+#include "map/quorum.h"
 #include "wire/stage_requests.h"
 
 namespace kaskade {
@@ -38,6 +40,7 @@ void UploadOperation::Write(Bytes data, Callback<Status> done) {
   if (error_.ok()) error_ = ValidateObjectSize(digest_.size + data.size());
   if (!error_.ok()) return ReportError(error_);
   digest_.size += data.size();
+  if (is_replayable_) input_ = data;
   if (!data.empty()) pending_.push_back(std::move(data));
   progress_time_ = context_.clock.now;
   deadline_ = context_.ComputeDeadline();
@@ -75,6 +78,7 @@ void UploadOperation::Abandon() {
 
 void UploadOperation::ReportError(const Status& error) {
   if (IsRunning() && chunked_size_ > 0) DiscardStagedBytes();
+  EndLease();
   Stop();
   error_ = error;
   request_.reset();
@@ -93,10 +97,12 @@ void UploadOperation::DiscardStagedBytes() {
 }
 
 void UploadOperation::Fail(const Status& cause) {
+  if (write_ != nullptr) return Stop();  // The write reports its own outcome, and may use the blob.
   ReportError(MakeError(cause.code(), "upload: {}; not applied", cause.message()));
 }
 
 void UploadOperation::Advance() {
+  if (write_ != nullptr && !NeedsCopies() && std::ranges::all_of(holders_, &Holder::complete)) return UpdateLease();
   const bool is_blob = chunked_size_ > 0 || digest_.size > context_.map.settings.inline_limit;
   if (is_blob) {
     if (chunked_size_ == 0) ticket_.group = group_ = context_.map.GetGroupOfKey(key_);
@@ -110,12 +116,19 @@ void UploadOperation::Advance() {
     if (LacksSpace()) return Fail({StatusCode::kNoSpace, "too few voters have disk space"});
     CompleteLeases();
     MoveWindow();
+    UpdateLease();
     SendChunks();
     QueryIdleHolders();
     ReplaceFailedPrimary();
   }
+  if (write_ != nullptr) return;
   const bool are_holders_complete = !holders_.empty() && std::ranges::all_of(holders_, &Holder::complete);
-  const bool is_staged = request_ && (!is_blob || (are_holders_complete && !IsAwaitingSecondHolder()));
+  // A write takes its timestamp at its start, and must not outlast the group's results while a voter copies (rule D).
+  const bool is_copying =
+      are_holders_complete && NeedsCopies() && std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
+        return ShouldAwaitVoter(candidate.member, candidate.is_full);
+      });
+  const bool is_staged = request_ && (!is_blob || (are_holders_complete && !IsAwaitingSecondHolder() && !is_copying));
   const bool has_room = !is_blob || GetPendingSize() <= context_.options.chunk_size;
   if (write_done_ && (request_ && !is_finishing_ ? is_staged : has_room)) {
     context_.DeferCallback(std::exchange(write_done_, nullptr), Status());
@@ -190,7 +203,13 @@ bool UploadOperation::IsIdle(const Holder& holder) const {
 
 // A node whose disk hangs answers pings, but no chunks.
 bool UploadOperation::IsBeingServed() const {
+  if (write_ != nullptr) return true;  // The write is in the same scope, and decides.
+  const auto is_receiving = [&](const Holder& holder) {
+    return holder.barrier_tag != 0 && IsVoterAnswering(holder.member, GetRow());
+  };
   const auto is_staging = [&](const Holder& holder) {
+    if (is_receiving(holder) || (IsWaitingForForwarder(holder) && std::ranges::any_of(holders_, is_receiving)))
+      return true;
     const bool has_replied = holder.complete || (holder.staged_size == chunked_size_ && holder.final_tag == 0);
     return has_replied ||
            context_.clock.now < context_.health.ComputeTransferDeadline(holder.member.node, holder.progress_time,
@@ -223,7 +242,10 @@ bool UploadOperation::ShouldDropLaggingHolder(const Holder& holder, bool is_last
   }
   if (!IsDue(deadline)) return false;
   health.RecordOverdue(node, holder.progress_time);
-  return true;
+  if (!is_last_spare || has_left) return true;
+  // The write would wait for this voter anyway, and a drop would waste the chunks that are on their way to it.
+  health.CheckSuspect(node, GetRow());
+  return !ShouldAwaitVoter(holder.member, holder.is_full);
 }
 
 void UploadOperation::DropHolders() {
@@ -233,6 +255,8 @@ void UploadOperation::DropHolders() {
   for (size_t index = holders_.size(); index-- > 0;) {
     const Holder& holder = holders_[index];
     const size_t ahead_count = std::ranges::count_if(holders_, is_ahead);
+    const size_t ahead_voter_count = std::ranges::count_if(
+        holders_, [&](const Holder& other) { return is_ahead(other) && Contains(row.voters, other.member); });
     bool drop = false;
     const bool is_replaced = context_.map.GetMember(holder.member.node).generation > holder.member.generation &&
                              !Contains(row.voters, holder.member) &&
@@ -243,11 +267,12 @@ void UploadOperation::DropHolders() {
     } else if (ahead_count > 0 && !is_reachable(holder)) {
       drop = !holder.complete;
     } else if (ahead_count > 0 && !IsIdle(holder)) {
-      drop = ShouldDropLaggingHolder(holder, ahead_count == 1 && !(has_skipped_voter_ && holders_.size() == 2));
+      const bool is_needed = !IsQuorum(Contains(row.voters, holder.member) ? ahead_voter_count : ahead_count);
+      drop = ShouldDropLaggingHolder(holder, is_needed && !(has_skipped_voter_ && holders_.size() == 2));
       if (drop) {
         has_skipped_voter_ = false;
         if (!HasNodeFailed(holder.member.node)) context_.health.RecordUploadLag(holder.member.node);
-        RecordFailure(candidates_.emplace_back(Candidate{.member = holder.member}));
+        RecordFailure(candidates_.emplace_back(Candidate{.member = holder.member, .is_full = holder.is_full}));
       }
     } else {
       const bool has_complete_holder = std::ranges::any_of(holders_, &Holder::complete);
@@ -274,11 +299,22 @@ void UploadOperation::QueryIdleHolders() {
   for (Holder& holder : holders_) {
     // After a crash the bytes must be copied to it before the other holders fail too.
     const Duration interval = holder.may_have_restarted ? options.probe_interval : options.blob_keep_alive_interval;
-    if (!IsIdle(holder) || holder.complete || !IsDue(std::max(holder.query_time, holder.progress_time) + interval))
-      continue;
+    const bool is_safe = holder.complete && (HasLease() || Contains(GetRow().voters, holder.member));
+    if (!IsIdle(holder) || is_safe || !IsDue(std::max(holder.query_time, holder.progress_time) + interval)) continue;
     SendSizeQuery(holder);
     IsDue(holder.query_time + interval);
   }
+}
+
+// An upload whose whole input is at hand usually ends within moments.
+void UploadOperation::UpdateLease() {
+  if (chunked_size_ == 0 || !context_.map.HasVersion(ClusterVersion::kServersAfter030)) return;
+  if (!HasLease() && (is_replayable_ || request_) && !IsDue(start_time_ + context_.options.blob_keep_alive_interval))
+    return;
+  boost::container::small_vector<NodeId, size_t{2} * kReplicaCount> nodes;
+  for (const Holder& holder : holders_) nodes.push_back(holder.member.node);
+  for (const Candidate& candidate : candidates_) nodes.push_back(candidate.member.node);
+  KeepLease(blob_, blob_, {nodes.data(), nodes.size()});
 }
 
 // Each hop of a path takes a chunk's whole time, which is no queueing. The window would shrink below what a path needs.
@@ -331,14 +367,38 @@ bool UploadOperation::IsAwaitingSecondHolder() {
   if (holders_.size() != 1) return accepts_one_holder_ = false;
   if (is_replayable_ || accepts_one_holder_ || KASKADE_PLANTED_BUG("client_trusts_one_holder")) return false;
   KASKADE_COVER("client_upload_awaits_second_holder");
-  accepts_one_holder_ =
-      (write_done_ || is_finishing_) && IsDue(progress_time_ + Duration(context_.options.client.timeout) / 2);
+  accepts_one_holder_ = IsHalfTimeoutDue();
   return !accepts_one_holder_;
 }
 
+bool UploadOperation::ShouldAwaitVoter(const Member& voter, bool is_full) {
+  const GroupRow& row = GetRow();
+  const auto is_silent = [&](const Member& other) {
+    return context_.map_cache.IsReachable(other, row) && !IsVoterAnswering(other, row);
+  };
+  // LacksSpace ends the wait for a full voter, while a write would wait for its timeout.
+  if (is_full && std::ranges::any_of(row.voters, is_silent)) return false;
+  return Contains(row.voters, voter) && IsVoterAnswering(voter, row) && !IsHalfTimeoutDue();
+}
+
+bool UploadOperation::IsHalfTimeoutDue() {
+  return (write_done_ || is_finishing_) && IsDue(progress_time_ + Duration(context_.options.client.timeout) / 2);
+}
+
+bool UploadOperation::NeedsCopies() const {
+  const GroupRow& row = GetRow();
+  const auto is_complete_voter = [&](const Holder& holder) {
+    return holder.complete && Contains(row.voters, holder.member) && context_.map_cache.IsReachable(holder.member, row);
+  };
+  return std::ranges::any_of(holders_, &Holder::complete) &&
+         !IsQuorum(std::ranges::count_if(holders_, is_complete_voter));
+}
+
 bool UploadOperation::LacksSpace() {
-  return has_no_space_reply_ && (write_done_ || is_finishing_) &&
-         std::ranges::count(holders_, false, &Holder::is_full) < 2 &&
+  const auto is_useful = [&](const Holder& holder) {
+    return !holder.is_full && (!holder.complete || Contains(GetRow().voters, holder.member));
+  };
+  return has_no_space_reply_ && (write_done_ || is_finishing_) && std::ranges::count_if(holders_, is_useful) < 2 &&
          IsDue(progress_time_ + context_.options.refusal_timeout);
 }
 
@@ -400,7 +460,10 @@ void UploadOperation::SampleChunkDelay(const Holder& holder, uint64_t size) {
 
 void UploadOperation::RecordStagedSize(Holder& holder, uint64_t staged_size) {
   RecordChunkTime(holder.wait_time);
-  if (holder.path.empty()) SampleChunkDelay(holder, staged_size - holder.staged_size);
+  if (holder.path.empty()) {
+    SampleChunkDelay(holder, staged_size - holder.staged_size);
+    first_hop_time_ = context_.clock.now - holder.progress_time;
+  }
   for (Holder& next : holders_) {
     // Its own time starts only now.
     if (!next.path.empty() && next.path.back() == holder.member.node && next.staged_size >= holder.staged_size) {
@@ -409,6 +472,7 @@ void UploadOperation::RecordStagedSize(Holder& holder, uint64_t staged_size) {
   }
   holder.staged_size = staged_size;
   holder.failure_count = 0;
+  holder.ResetBarrier();
   holder.progress_time = holder.wait_time = context_.clock.now;
   RecordProgress();
 }
@@ -417,6 +481,9 @@ void UploadOperation::RecordProgress() {
   progress_time_ = context_.clock.now;
   has_no_space_reply_ = false;
   ExtendDeadline();
+  if (write_ == nullptr) return;
+  write_->RecordCopyProgress();
+  if (const TargetSet nodes = ListCompleteHolders(); !nodes.empty()) write_->SetBlobHolders(nodes);
 }
 
 // A node that has left the group has deleted the staged bytes. One that is booting replies without a row version.
@@ -429,12 +496,18 @@ void UploadOperation::HandleReply(StageReply&& reply) {
   const uint64_t tag = reply.header.tag;
   if (tag == 0) return;
   const auto holder = std::ranges::find_if(holders_, [&](const Holder& other) {
-    return other.tag == tag || other.final_tag == tag || other.query_tag == tag;
+    return other.tag == tag || other.final_tag == tag || other.query_tag == tag || other.barrier_tag == tag;
   });
   has_no_space_reply_ |= reply.header.code == ReplyCode::kNoSpace;
   if (holder == holders_.end()) return HandleCandidateReply(reply);
   if (holder->complete) return;
   if (reply.header.row) context_.map_cache.LearnRow(GetGroup(), *reply.header.row);
+  if (tag == holder->barrier_tag) {
+    holder->barrier_tag = 0;
+    holder->has_passed_barrier = true;
+    holder->wait_time = context_.clock.now;
+    return;
+  }
   const bool has_left = HasLeftGroup(*holder, reply.header);
   if (tag == holder->query_tag) {
     if (reply.header.code != ReplyCode::kOk && !has_left) return;
@@ -480,19 +553,36 @@ bool UploadOperation::HandleDisconnect(NodeId node) {
   return was_waiting;
 }
 
+TargetSet UploadOperation::ListCompleteHolders() const {
+  TargetSet nodes;
+  for (const Holder& holder : holders_) {
+    if (holder.complete) nodes.push_back(holder.member.node);
+  }
+  return nodes;
+}
+
 void UploadOperation::StartWrite() {
-  Stop();
   WriteRequest request = std::move(*request_);
   if (chunked_size_ == 0) {
+    Stop();
     return StartInlinePut(context_, deadline_, std::move(request), TakePendingBytes(digest_.size),
                           std::exchange(finish_done_, nullptr));
   }
-  window_.clear();
   request.request = blob_;
   request.digest = digest_;
-  for (const Holder& holder : holders_) request.blob_holders.push_back(holder.member.node);
-  context_.StartOperation(
-      std::make_shared<WriteOperation>(context_, deadline_, std::move(request), std::exchange(finish_done_, nullptr)));
+  request.blob_holders = ListCompleteHolders();
+  auto write = std::make_shared<WriteOperation>(
+      context_, deadline_, std::move(request),
+      [self = shared_from_this(), done = std::exchange(finish_done_, nullptr)](Result<Version> version) {
+        self->EndLease();
+        self->Stop();
+        self->write_ = nullptr;
+        self->window_.clear();
+        self->leases_.clear();
+        done(std::move(version));
+      });
+  write_ = write.get();
+  context_.StartOperation(std::move(write));
 }
 
 }  // namespace kaskade

@@ -39,6 +39,7 @@ bool UploadOperation::IsWaitingForForwarder(const Holder& holder) const {
 
 void UploadOperation::SendDirectly(Holder& holder) {
   KASKADE_COVER("client_upload_sends_directly");
+  holder.direct_size = chunked_size_;
   holder.direct_end_time = context_.clock.now + kDirectFactor * GetLagTimeout();
 }
 
@@ -74,6 +75,8 @@ bool UploadOperation::ShouldBypass(const Holder& forwarder) {
         IsResponsive(holder.member.node) && context_.health.GetUploadSpeed(holder.member.node) == kFast;
   }
   if (slowest == nullptr || KASKADE_PLANTED_BUG("client_keeps_silent_forwarder")) return false;
+  // On saturated links each node in turn seems to be the slow one, and each bypass would add to their queues.
+  if (slowest->staged_size < bypassed_size_ && IsVoterAnswering(forwarder.member, GetRow())) return false;
   if (HasChunksInFlight(forwarder) && !IsWaitingForForwarder(forwarder) &&
       IsDue(context_.health.ComputeTransferDeadline(node, forwarder.wait_time, GetLagTimeout()))) {
     context_.health.RecordUploadSpeed(node, kSlow);
@@ -97,6 +100,7 @@ bool UploadOperation::ShouldBypass(const Holder& forwarder) {
 
 void UploadOperation::OrderHolders() {
   const bool is_free = std::ranges::none_of(holders_, HasChunksInFlight);
+  const uint64_t previous_rank = last_rank_;
   for (Holder& holder : holders_) {
     const NodeId node = holder.member.node;
     if (is_free ? context_.health.CheckSuspect(node, GetRow()) || context_.map.GetNode(node).full ||
@@ -105,6 +109,7 @@ void UploadOperation::OrderHolders() {
       holder.rank = ++last_rank_;
     }
   }
+  if (!is_free && last_rank_ != previous_rank) bypassed_size_ = chunked_size_;
   const auto get_order = [&](const Holder& holder) {
     return std::pair(!AcceptsForwarding(holder.member.node) || !context_.map_cache.IsReachable(holder.member, GetRow()),
                      holder.rank);
@@ -112,23 +117,30 @@ void UploadOperation::OrderHolders() {
   if (!std::ranges::is_sorted(holders_, {}, get_order)) std::ranges::stable_sort(holders_, {}, get_order);
 }
 
+// The client cannot see the links between nodes. They may be as slow as the first hop.
+Duration UploadOperation::GetHopTimeout() const { return std::max(GetLagTimeout(), 2 * first_hop_time_); }
+
 void UploadOperation::PlanPaths() {
   if (!context_.options.forwards_uploads) return;
   OrderHolders();
+  const Duration hop_timeout = GetHopTimeout();
   Path path;
   for (Holder& holder : holders_) {
     const NodeId node = holder.member.node;
     if (!holder.path.empty() && HasChunksInFlight(holder) && !IsWaitingForForwarder(holder) &&
         !context_.health.IsSuspect(node) &&
-        IsDue(IsOvertaken(holder) ? holder.wait_time + GetLagTimeout()
-                                  : context_.health.ComputeTransferDeadline(node, holder.wait_time, GetLagTimeout()))) {
+        IsDue(IsOvertaken(holder) ? holder.wait_time + hop_timeout
+                                  : context_.health.ComputeTransferDeadline(node, holder.wait_time, hop_timeout))) {
       SendDirectly(holder);
     }
-    if (!AcceptsForwarding(node) || context_.clock.now < holder.direct_end_time) path.clear();
+    // A return to the path repeats the chunks in flight, so those that were repeated for leaving it must have arrived.
+    const bool is_direct = context_.clock.now < holder.direct_end_time || holder.staged_size < holder.direct_size;
+    if (!AcceptsForwarding(node) || is_direct) path.clear();
     if (holder.path != path) {
       // The tags stay, because the chunks on the old path may still arrive.
       holder.has_repeated_chunks |= HasChunksInFlight(holder);
       holder.path = path;
+      holder.ResetBarrier();
       if (!KASKADE_PLANTED_BUG("client_keeps_offset_on_new_path")) holder.sent_size = GetResumeOffset(holder);
     }
     if (AcceptsForwarding(node) && (path.empty() || !is_star_)) path.push_back(node);
@@ -165,7 +177,9 @@ bool UploadOperation::HasUnacknowledgedBytes(const Holder& holder) const {
 
 bool UploadOperation::IsOverdue(const Holder& holder) {
   const NodeId node = holder.member.node;
-  const Duration timeout = context_.options.resend_interval * (2 << std::min(holder.failure_count, 2U));
+  Duration timeout = context_.options.resend_interval * (2 << std::min(holder.failure_count, 2U));
+  if (holder.has_passed_barrier) timeout = GetLagTimeout();
+  if (!holder.path.empty()) timeout = std::max(timeout, GetHopTimeout());
   if (!HasChunksInFlight(holder) || IsWaitingForForwarder(holder) ||
       !IsDue(context_.health.ComputeTransferDeadline(node, holder.wait_time, timeout))) {
     return false;
@@ -176,10 +190,21 @@ bool UploadOperation::IsOverdue(const Holder& holder) {
   return false;
 }
 
+// Buffers hide a slow link, so overdue chunks may still be on their way. The size query of a blob that does not exist
+// follows them on their connection, and its reply waits for no disk.
+void UploadOperation::SendBarrier(Holder& holder) {
+  KASKADE_COVER("client_upload_sends_barrier");
+  if (holder.barrier_tag == 0) holder.barrier_tag = CreateTag();
+  ++holder.failure_count;
+  holder.wait_time = context_.clock.now;
+  context_.network.Send(MakeNodePeer(holder.member.node),
+                        MakeSizeQuery(MakeHeader(holder.barrier_tag), context_.CreateRequestId()));
+}
+
 void UploadOperation::SendChunks() {
   if (chunked_size_ == 0) return;
   for (Holder& holder : holders_) {
-    if (IsOverdue(holder)) RepeatChunks(holder);
+    if (IsOverdue(holder)) holder.has_passed_barrier ? RepeatChunks(holder) : SendBarrier(holder);
     holder.sent_size = std::max(holder.tag == 0 ? 0 : holder.sent_size, GetResumeOffset(holder));
   }
   PingHolders();
@@ -237,6 +262,7 @@ void UploadOperation::RepeatChunks(Holder& holder) {
   KASKADE_COVER("client_upload_rewinds");
   holder.sent_size = GetResumeOffset(holder);
   holder.has_repeated_chunks = true;
+  holder.ResetBarrier();
   holder.wait_time = context_.clock.now;
   holder.rank = ++last_rank_;
   holder.next_send_time = context_.ComputeRetryTime(holder.failure_count++);

@@ -176,6 +176,17 @@ TEST_F(ForwardingTest, NothingIsRepeatedWhileAllPingsAreLate) {
   EXPECT_THAT(TakeRequests<StageRequest>(), IsEmpty());
 }
 
+TEST_F(ForwardingTest, ChunksBehindASlowLinkAreRepeatedAtMostOnce) {
+  StartPut();
+  size_t sent_size = 0;
+  for (const TimePoint end_time = clock_.now + 20s; clock_.now < end_time; AdvanceTime(10ms)) {
+    for (const auto& [node, request] : TakeRequests<ForwardedStageRequest>()) sent_size += request.stage.chunk.size();
+    for (const auto& [node, request] : TakeRequests<StageRequest>()) sent_size += request.chunk.size();
+    for (const NodeId node : {0, 1, 2}) AnswerPings(node);
+  }
+  EXPECT_LE(sent_size, 2 * options_.window_chunks * kChunkSize);
+}
+
 TEST_F(ForwardingTest, FalseAlarmsRepeatAtMostATenth) {
   payload_ = MakePayload(200 * kChunkSize);
   StartPut();

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "wire/batch_rules.h"
 #include "wire/key_access.h"
-#include "wire/stage_requests.h"
 
 namespace kaskade {
 namespace {
@@ -62,12 +62,9 @@ void WriteOperation::Advance() {
     request_.issued_unix_us = context_.group_clocks.GetUnixMicroseconds(request_.header.group);
     if (MayUseTimeFloor(request_) && context_.map.HasVersion(ClusterVersion::kServersAfter030))
       request_.client_unix_us = context_.clock.unix_us;
-    query_time_ = start_time_ = context_.clock.now;
+    start_time_ = context_.clock.now;
   }
-  if (!request_.blob_holders.empty()) {
-    ExtendDeadlineBehindChunks();
-    QueryBlobCopies();
-  }
+  if (!request_.blob_holders.empty()) ExtendDeadlineBehindChunks();
   if (stale_deadline_ != kNever && !ResolveStaleTimestamp()) return;
   if (IsDue(refusal_deadline_)) {
     // An attempt in flight is awaited, since its reply decides between "not applied" and an unknown outcome.
@@ -115,41 +112,9 @@ void WriteOperation::ExtendDeadlineBehindChunks() {
   deadline_ = std::max(deadline_, send_time + context_.options.client.timeout);
 }
 
-// The write waits until 2 voters hold the blob. Size queries show the progress of the voters that copy it, and make the
-// holders that have left the group keep it meanwhile (rule C).
-void WriteOperation::QueryBlobCopies() {
-  const Duration interval = context_.options.resend_interval;
-  if (is_abandoned_ || !IsDue(query_time_ + interval)) return;
-  query_time_ = context_.clock.now;
-  IsDue(query_time_ + interval);
-  const GroupRow& row = GetRow();
-  const auto send_query = [&](NodeId node, uint64_t tag) {
-    if (context_.network.IsCongested(MakeNodePeer(node))) return;
-    const RequestHeader header{.tag = tag, .group = request_.header.group, .row_version = row.version};
-    context_.network.Send(MakeNodePeer(node), MakeSizeQuery(header, request_.request));
-  };
-  for (const NodeId holder : request_.blob_holders) {
-    if (context_.map.GetNode(holder).up && std::ranges::count(row.voters, holder, &Member::node) == 0) {
-      send_query(holder, 0);
-    }
-  }
-  for (const Member voter : row.voters) {
-    if (Contains(request_.blob_holders, voter.node) || !context_.map_cache.IsReachable(voter, row)) continue;
-    auto copy = std::ranges::find(blob_copies_, voter.node, &BlobCopy::node);
-    if (copy == blob_copies_.end()) copy = blob_copies_.insert(copy, {.node = voter.node, .tag = CreateTag()});
-    if (copy->staged_size != request_.digest.size) send_query(voter.node, copy->tag);
-  }
-}
-
-void WriteOperation::HandleReply(StageReply&& reply) {
-  const auto copy = std::ranges::find(blob_copies_, reply.header.tag, &BlobCopy::tag);
-  if (copy == blob_copies_.end() || reply.header.code != ReplyCode::kOk) return;
-  if (!copy->staged_size) copy->staged_size = reply.staged_size;
-  if (reply.staged_size <= *copy->staged_size) return;
-  copy->staged_size = reply.staged_size;
-  copy->progress_time = context_.clock.now;
+void WriteOperation::RecordCopyProgress() {
+  copy_progress_time_ = context_.clock.now;
   deadline_ = std::max(deadline_, context_.ComputeDeadline());
-  ExtendScopeDeadline();
   // The primary reports the blob as missing also if the voters' requests for one chunk were only late.
   if (refusal_ && refusal_->code() == StatusCode::kUnavailable && !is_abandoned_) {
     refusal_.reset();
@@ -165,10 +130,9 @@ bool WriteOperation::IsBeingServed() const {
   if (term_ == 0 || request_.blob_holders.empty() || IsGroupNotServing()) return false;
   const Duration timeout = kMaxSilence + (kHoldTimeoutFactor * context_.options.resend_interval);
   const auto is_serving = [&](Member voter) {
-    const auto copy = std::ranges::find(blob_copies_, voter.node, &BlobCopy::node);
-    const TimePoint deadline = copy != blob_copies_.end()
-                                   ? std::max(start_time_, copy->progress_time) + timeout
-                                   : context_.health.ComputeTransferDeadline(voter.node, start_time_, timeout);
+    const TimePoint deadline = Contains(request_.blob_holders, voter.node)
+                                   ? context_.health.ComputeTransferDeadline(voter.node, start_time_, timeout)
+                                   : std::max(start_time_, copy_progress_time_) + timeout;
     return IsVoterAnswering(voter, GetRow()) && context_.clock.now < deadline;
   };
   return std::ranges::count_if(GetRow().voters, is_serving) >= 2;

@@ -2,7 +2,6 @@
 
 #include <boost/container/small_vector.hpp>
 #include <optional>
-#include <vector>
 
 #include "client/client_context.h"
 
@@ -18,8 +17,11 @@ class WriteOperation final : public ClientOperation {
   // The operation sets the header, timestamp, hold flag and timeout of `request`.
   WriteOperation(ClientContext& context, TimePoint deadline, WriteRequest&& request, Callback<Result<Version>>&& done);
 
+  // For the upload of its blob, which goes on until two voters hold that. The first restarts the timeout.
+  void RecordCopyProgress();
+  void SetBlobHolders(const TargetSet& holders) { request_.blob_holders = holders; }
+
   void HandleReply(WriteReply&& reply) override;
-  void HandleReply(StageReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
   // The last step of an upload must not wait while its staged blob ages.
   std::optional<RequestDescription> DescribeRequest() const override {
@@ -52,21 +54,11 @@ class WriteOperation final : public ClientOperation {
     NodeId node = kNoNode;
   };
 
-  // A voter that has to copy the blob from another node.
-  struct BlobCopy {
-    NodeId node = kNoNode;
-    uint64_t tag = 0;                     // Of all its size queries.
-    std::optional<uint64_t> staged_size;  // The highest that it has reported.
-    // When `staged_size` last grew.
-    TimePoint progress_time = TimePoint::min();
-  };
-
   const GroupRow& GetRow() const { return context_.map.groups[request_.header.group]; }
   bool MayHaveEffect() const { return interrupted_ || !unanswered_attempts_.empty(); }
   bool IsBeingServed() const override;
   Target& GetTarget(NodeId node);
   void ExtendDeadlineBehindChunks();
-  void QueryBlobCopies();
   void StartTerm();
   bool ResolveStaleTimestamp();
   void UpdateHedgeCount();
@@ -89,8 +81,7 @@ class WriteOperation final : public ClientOperation {
   // The members of the rows under which attempts were sent, since the first that may have had an effect.
   boost::container::small_vector<Member, kReplicaCount> possible_holders_;
   bool is_abandoned_ = false;
-  std::vector<BlobCopy> blob_copies_;
-  TimePoint query_time_;          // Of the latest size queries, or `start_time_`.
+  TimePoint copy_progress_time_ = TimePoint::min();
   bool was_holder_down_ = false;  // Since the refusals began. If not, the blob is gone for good.
   bool interrupted_ = false;
   bool has_link_drained_ = false;

@@ -17,6 +17,7 @@
 #include "objects/listing/listing.h"
 #include "objects/records/request_relay.h"
 #include "objects/records/request_router.h"
+#include "objects/uploads/blob_marks.h"
 #include "objects/uploads/stage_server.h"
 #include "replication/catch_up/blob_fetcher.h"
 #include "replication/catch_up/page_server.h"
@@ -149,6 +150,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
             [&](ListReply& reply) { request_relay_.HandleReply(sender, std::move(reply)); },
             [&](StageRequest& request) { stage_server_.HandleRequest(sender, std::move(request)); },
             [&](ForwardedStageRequest& request) { stage_server_.HandleRequest(sender, std::move(request)); },
+            [&](LeaseRequest& request) { stage_server_.HandleRequest(sender, request); },
             [&](PayloadRequest& request) { payload_server_.HandlePayloadRequest(sender, request); },
             [&](DamageReport& report) { payload_server_.HandleDamageReport(report); },
             [&](FenceRequest& request) { HandleFenceRequest(sender, request.inspection); },
@@ -304,7 +306,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     uint64_t upload_group_count = 0;
     for (const GroupId group : groups_.ids()) {
       missing_count += context_.store.GetMissingCount(group);
-      upload_group_count += HasRecentUpload(groups_.Find(group)->replica()) ? 1 : 0;
+      upload_group_count += HasOpenTransfer(groups_.Find(group)->replica()) ? 1 : 0;
     }
     InspectReply reply{.tag = request.tag,
                        .counters = {{"reads", counters.reads},
@@ -439,6 +441,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     EraseReleaseMarks(group.replica());
     SaveTermEnds(context_.store, group_id, {});
     EraseTimeFloor(context_.store, group_id);
+    EraseBlobMarks(context_.store, group_id);
     groups_.Remove(group_id);
     peers_.RemoveGroup(group_id);
     blob_fetcher_.CancelGroup(group_id);

@@ -240,6 +240,10 @@ void Writer::StartBlobWrite(PeerId client, WriteRequest&& request, RequestId blo
   if (!inserted) Refuse(write.client, write.request.header, ReplyCode::kInterrupted);
   // The members have confirmed the blob for one digest, and either as used, for a move, or as unused.
   if (write.digest != digest || write.request.payload.has_value() != request.payload.has_value()) write = {};
+  // The client may have copied the blob to a member that could not.
+  std::erase_if(write.failed_members, [&](Member member) {
+    return Contains(request.blob_holders, member.node) && !Contains(write.request.blob_holders, member.node);
+  });
   write.client = client;
   write.request = std::move(request);
   write.blob = blob;

@@ -65,6 +65,19 @@ void StageServer::HandleRequest(PeerId sender, ForwardedStageRequest&& request) 
   if (request.stage.header.tag != 0) StageChunk(GetClient(request), std::move(request.stage), is_intact);
 }
 
+void StageServer::HandleRequest(PeerId client, const LeaseRequest& request) {
+  uploads_.RecordContact(client);
+  if (Group* group = groups_.Find(context_.map.GetGroupOfHash(request.lease.key_hash)))
+    group->replica().blob_leases.HandleRequest(client, request);
+}
+
+void StageServer::Sweep() {
+  for (const GroupId group : groups_.ids()) {
+    groups_.Find(group)->replica().blob_leases.Sweep([this](PeerId client) { return uploads_.HasClientEnded(client); });
+  }
+  uploads_.ReleaseAbandonedBlobs();
+}
+
 void StageServer::ForwardChunk(const ForwardedStageRequest& request, bool is_intact) {
   for (std::span<const StageHop> hops(request.hops.data(), request.hops.size()); !hops.empty();) {
     const std::span<const StageHop> route = request.is_star ? hops.first(1) : hops;
@@ -154,7 +167,9 @@ void StageServer::StageChunk(PeerId client, StageRequest&& request, bool is_inta
                      if (!status.ok() || !is_last) send_reply(ToReplyCode(status.code()));
                    });
   if (!request.digest) {
-    groups_.Find(group)->replica().upload_time = context_.clock.now;
+    Replica& replica = groups_.Find(group)->replica();
+    replica.upload_time = context_.clock.now;
+    if (replica.blob_leases.HasUploadLease(blob)) store.RetainBlob(group, blob);  // The lease may precede the chunks.
     return uploads_.RecordChunk(client, group, blob);
   }
   uploads_.RecordLastChunk(group, blob);

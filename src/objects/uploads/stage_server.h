@@ -18,9 +18,10 @@ class StageServer {
 
   void HandleRequest(PeerId client, StageRequest&& request);
   void HandleRequest(PeerId sender, ForwardedStageRequest&& request);
+  void HandleRequest(PeerId client, const LeaseRequest& request);
   void HandleClientDisconnect(PeerId client, const Status& cause) { uploads_.RecordDisconnect(client, cause); }
   void ForkGroup(GroupId parent, std::span<const GroupId> leaves) { uploads_.ForkGroup(parent, leaves); }
-  void Sweep() { uploads_.ReleaseAbandonedBlobs(); }
+  void Sweep();
 
  private:
   void StageChunk(PeerId client, StageRequest&& request, bool is_intact);

@@ -10,19 +10,23 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kMaxEntryCount = 16384;  // Of each table. Beyond it, the store's timeout releases the blob.
-// A close is remembered for this many timeouts, which covers the chunks that other nodes still forward.
-constexpr int kCloseRetentionFactor = 4;
-// A reset may come from a partition, so it counts as a close only after this many timeouts: a client's default of 60 s.
-constexpr int kResetDelayFactor = 12;
+// The end of a client is remembered for this many timeouts, which covers the chunks that other nodes still forward.
+constexpr int kCloseRetentionFactor = 3;
 
 }  // namespace
 
 void UploadTracker::RecordDisconnect(PeerId client, const Status& cause) {
-  if (cause.code() != StatusCode::kIoError || close_times_.size() >= kMaxEntryCount) return;
-  TimePoint time = context_.clock.now;
-  if (IsConnectionReset(cause)) time += kResetDelayFactor * context_.options.abandoned_blob_timeout;
-  TimePoint& close_time = close_times_.try_emplace(client, time).first->second;
-  close_time = std::min(close_time, time);
+  if (cause.code() != StatusCode::kIoError || end_times_.size() >= kMaxEntryCount) return;
+  const GroupOptions& options = context_.options;
+  const TimePoint time =
+      context_.clock.now + (IsConnectionReset(cause) ? options.reset_client_timeout : options.abandoned_blob_timeout);
+  TimePoint& end_time = end_times_.try_emplace(client, time).first->second;
+  end_time = std::min(end_time, time);
+}
+
+bool UploadTracker::HasClientEnded(PeerId client) const {
+  const auto end_time = end_times_.find(client);
+  return end_time != end_times_.end() && context_.clock.now >= end_time->second;
 }
 
 void UploadTracker::RecordChunk(PeerId client, GroupId group, RequestId blob) {
@@ -75,7 +79,7 @@ void UploadTracker::ReleaseAbandonedBlobs() {
   std::erase_if(uploads_, [&](const auto& item) {
     return now >= item.second.request_time + timeout && ReleaseIfAbandoned(item.first, item.second);
   });
-  std::erase_if(close_times_, [&](const auto& item) { return now >= item.second + kCloseRetentionFactor * timeout; });
+  std::erase_if(end_times_, [&](const auto& item) { return now >= item.second + kCloseRetentionFactor * timeout; });
   // The blob may have become complete after its discard, or the store may have been paused.
   for (const auto& [key, discard_time] : discard_times_) DeleteDiscardedBlob(key);
   std::erase_if(discard_times_, [&](const auto& item) { return now >= item.second + timeout; });
@@ -84,10 +88,7 @@ void UploadTracker::ReleaseAbandonedBlobs() {
 bool UploadTracker::ReleaseIfAbandoned(const BlobKey& key, const Upload& upload) {
   // The blob is gone, or this node copies the rest of it for a write.
   if (context_.store.GetStagedSize(key.first, key.second) != upload.staged_size) return true;
-  const auto close = close_times_.find(upload.client);
-  if (close == close_times_.end() || context_.clock.now < close->second + context_.options.abandoned_blob_timeout) {
-    return false;
-  }
+  if (!HasClientEnded(upload.client)) return false;
   KASKADE_COVER("upload tracker: the client has ended");
   DeleteIncompleteBlob(key);
   return true;

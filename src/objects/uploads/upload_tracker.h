@@ -15,8 +15,9 @@ class UploadTracker {
   UploadTracker(NodeContext& context, GroupTable& groups) : context_(context), groups_(groups) {}
 
   // Records that `client` has sent a request on a connection of its own.
-  void RecordContact(PeerId client) { close_times_.erase(client); }
+  void RecordContact(PeerId client) { end_times_.erase(client); }
   void RecordDisconnect(PeerId client, const Status& cause);
+  bool HasClientEnded(PeerId client) const;
   // Call after the store has taken the chunk or size query.
   void RecordChunk(PeerId client, GroupId group, RequestId blob);
   void RecordLastChunk(GroupId group, RequestId blob) { uploads_.erase({group, blob}); }
@@ -48,7 +49,7 @@ class UploadTracker {
   GroupTable& groups_;
   std::map<BlobKey, Upload> uploads_;
   std::map<BlobKey, TimePoint> discard_times_;
-  std::map<PeerId, TimePoint> close_times_;  // Of the clients that have closed a connection since their last request.
+  std::map<PeerId, TimePoint> end_times_;  // Of the clients that have lost a connection since their last request.
 };
 
 }  // namespace kaskade

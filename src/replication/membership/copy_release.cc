@@ -26,11 +26,13 @@ void RequestCopyRelease(const Replica& replica) {
 
 bool IsCopyInUse(const Replica& replica) {
   // An open download may be reading a replaced version, which no new member has. Nor have they an upload's bytes yet.
-  return (replica.now() < replica.download_time + kTransferTimeout || HasRecentUpload(replica)) &&
+  return (replica.now() < replica.download_time + kTransferTimeout || HasOpenTransfer(replica)) &&
          replica.context.store.GetSpaceState() == SpaceState::kNormal;
 }
 
-bool HasRecentUpload(const Replica& replica) { return replica.now() < replica.upload_time + kTransferTimeout; }
+bool HasOpenTransfer(const Replica& replica) {
+  return replica.now() < replica.upload_time + kTransferTimeout || replica.blob_leases.HasTransfers();
+}
 
 void AnnounceFormerCopy(const Replica& replica) {
   if (NamesNode(replica.row(), replica.context.self.node)) return;

@@ -14,8 +14,8 @@ void RequestCopyRelease(const Replica& replica);
 // Whether a blob transfer needs the copy, so that the node must ignore a confirmation.
 bool IsCopyInUse(const Replica& replica);
 
-// Whether an unfinished put may have staged bytes in the copy.
-bool HasRecentUpload(const Replica& replica);
+// Whether an unfinished put may have staged bytes in the copy, or a download holds a lease on it.
+bool HasOpenTransfer(const Replica& replica);
 
 // Sends that request to the other voters too, if the row omits this node. They may have to pull payloads from it.
 void AnnounceFormerCopy(const Replica& replica);

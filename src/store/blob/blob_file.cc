@@ -83,7 +83,7 @@ Status BlobFileWriter::Append(std::string_view data) {
 }
 
 Status BlobFileWriter::SyncAndClose() {
-  if (status_.ok() && file_) status_ = file_system_.Sync(*file_);
+  if (WriteAt(size_, {}, /*direct=*/false).ok()) status_ = file_system_.Sync(*file_);  // That opens the file.
   file_.reset();
   is_direct_ = false;
   return status_;

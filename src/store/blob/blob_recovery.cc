@@ -147,8 +147,9 @@ void EraseUsedBlobs(const StoreState& state, GroupInstance instance, std::set<Re
 
 Status RecoverBlobs(StoreState& state, bool has_lost_state, std::span<const BlobKey> rebuilt_blobs) {
   StoreContext& context = state.context;
-  KASKADE_RETURN_IF_ERROR(
-      context.file_system.RemoveEntries(context.layout.staging(), [](const auto& /*path*/) { return true; }));
+  KASKADE_RETURN_IF_ERROR(context.file_system.RemoveEntries(context.layout.staging(), [&](const auto& path) {
+    return !GetFileSize(context.layout.GetChecksumPath(path)).ok();
+  }));
   BlobsByInstance rebuilt_by_instance;
   for (const BlobKey& key : rebuilt_blobs) rebuilt_by_instance[key.instance].push_back(key);
   state.damage_suspected |= !rebuilt_blobs.empty();

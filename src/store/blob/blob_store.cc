@@ -7,6 +7,8 @@
 #include "base/checksum.h"
 #include "base/descriptor_budget.h"
 #include "base/status.h"
+#include "base/text.h"
+#include "store/blob/staged_checksums.h"
 #include "store/blob/stored_blobs.h"
 
 namespace kaskade {
@@ -18,6 +20,8 @@ constexpr Duration kIncompleteBlobTimeout = 10min;
 // While space is short. A client uses each of its incomplete blobs every few seconds.
 constexpr Duration kShortIncompleteBlobTimeout = 20s;
 constexpr Duration kSuspensionTimeout = 5s;  // For all incomplete blobs together.
+// A retained blob is synced once it is idle for this time. An upload that has lost its other holders is idle.
+constexpr Duration kRetainedSyncDelay = 500ms;
 // Beyond these, an incomplete blob moves from memory to a file.
 constexpr uint64_t kMaxPieceBytes = uint64_t{48} << 20;
 constexpr Duration kPieceTimeout = 5s;
@@ -110,6 +114,57 @@ std::vector<RequestId> BlobStore::ListUnusedBlobs(GroupId group_id) const {
   return blobs;
 }
 
+bool BlobStore::RetainBlob(GroupId group_id, RequestId blob) {
+  const StagedKey key = FindStagedKey(group_id, blob);
+  if (const auto found = staged_blobs_.find(key); found != staged_blobs_.end()) {
+    StagedBlob& staged = found->second;
+    if (staged.checksum_file_size != 0 || !staged.waiters.empty() || space_.IsShort()) return true;
+    if (!staged.writer && !MoveToFile(key)) return false;
+    if (space_.AdmitFile()) AppendChecksums(key, staged);
+    return true;
+  }
+  const GroupStorage* group = state_.FindGroup(group_id);
+  if (group == nullptr) return false;
+  const auto released = state_.released_blobs.find({group->blob_instance, blob});
+  if (released == state_.released_blobs.end()) return group->unused_blobs.contains(blob);
+  released->second.was_read = true;
+  return true;
+}
+
+// After a failure the blob does not outlive a crash, or fails its verification then.
+void BlobStore::AppendChecksums(const StagedKey& key, StagedBlob& staged) {
+  const uint64_t offset = std::exchange(staged.checksum_file_size, GetChecksumFileSize(staged.size));
+  if (offset == staged.checksum_file_size) return;
+  staged.needs_sync = true;
+  context_.blob_writers.Submit(
+      key.second, [this, offset, writer = staged.writer,
+                   bytes = EncodeStagedChecksums(staged.group, key.second, staged.block_checksums, offset)] {
+        const auto file = context_.file_system.CreateFile(context_.layout.GetChecksumPath(writer->path()));
+        if (file.ok()) std::ignore = context_.file_system.WriteBytes(**file, offset, bytes);
+      });
+}
+
+void BlobStore::SyncRetainedBlob(const StagedKey& key, StagedBlob& staged) {
+  staged.needs_sync = false;
+  context_.blob_writers.Submit(key.second, [this, writer = staged.writer] {
+    const auto sync_files = [&] {
+      KASKADE_RETURN_IF_ERROR(writer->SyncAndClose());
+      const auto file = File::Open(context_.layout.GetChecksumPath(writer->path()));
+      KASKADE_RETURN_IF_ERROR(file.ok() ? context_.file_system.Sync(**file) : file.status());
+      KASKADE_RETURN_IF_ERROR(context_.file_system.SyncDirectory(context_.layout.staging()));
+      return context_.file_system.SyncDirectory(context_.layout.staged_checksums());
+    };
+    context_.Post([this, status = sync_files()] { HandleWriteError(status); });
+  });
+}
+
+void BlobStore::RemoveChecksumFile(const StagedKey& key, const StagedBlob& staged) {
+  if (staged.checksum_file_size == 0) return;
+  context_.blob_writers.Submit(key.second, [this, path = context_.layout.GetChecksumPath(staged.writer->path())] {
+    context_.RequireOk(context_.file_system.Remove(path));
+  });
+}
+
 BlobStore::StagedBlob& BlobStore::GetOrCreateStagedBlob(const StagedKey& key, GroupId group) {
   if (!staged_blobs_.contains(key) && staged_blobs_.size() >= context_.options.max_staged_blobs) {
     const auto idlest = std::ranges::min_element(staged_blobs_, {}, [](const auto& item) {
@@ -159,7 +214,41 @@ void BlobStore::CheckUnusedBlobSizes() {
   }
 }
 
+Status BlobStore::ResumeRetainedBlobs() {
+  const auto paths = ListDirectory(context_.layout.staged_checksums());
+  for (const auto& path : paths.ok() ? *paths : std::vector<std::filesystem::path>()) {
+    const std::filesystem::path staging_path = context_.layout.staging() / path.filename();
+    const uint64_t number = ParseUnsigned<uint64_t>(path.filename().string(), 10).value_or(0);
+    next_staging_number_ = std::max(next_staging_number_, number + 1);
+    const Status status = ResumeRetainedBlob(staging_path);
+    if (status.ok()) continue;
+    if (status.code() != StatusCode::kNotFound) spdlog::warn("dropped an incomplete upload: {}", status.message());
+    for (const auto& file : {staging_path, path}) KASKADE_RETURN_IF_ERROR(context_.file_system.Remove(file));
+  }
+  return {};
+}
+
+Status BlobStore::ResumeRetainedBlob(const std::filesystem::path& staging_path) {
+  const Result<uint64_t> size = GetFileSize(staging_path);
+  if (!size.ok()) return size.status();
+  const Result<StagedChecksums> found = ReadStagedChecksums(context_.layout.GetChecksumPath(staging_path), *size);
+  if (!found.ok()) return found.status();
+  const StagedKey key{found->group, found->blob};
+  if (found->checksums.size() == 0 || !MayResumeBlob(key)) return {StatusCode::kNotFound, "nothing to resume"};
+  AddResumedBlob(key, staging_path, found->checksums);
+  staged_blobs_.at(key).checksum_file_size = GetChecksumFileSize(found->checksums.size());
+  staged_blobs_.at(key).needs_sync = true;
+  return {};
+}
+
+// A staged copy would hide a complete one.
+bool BlobStore::MayResumeBlob(const StagedKey& key) const {
+  const auto has_blob = [&](const GroupStorage* leaf) { return HasCompleteBlob(leaf->header.id, key.second); };
+  return !IsStaged(key.first, key.second) && std::ranges::none_of(state_.ListLeaves(key.first), has_blob);
+}
+
 Status BlobStore::ResumeStagedBlobs() {
+  KASKADE_RETURN_IF_ERROR(ResumeRetainedBlobs());
   const auto directories = ListDirectory(context_.layout.suspended());
   if (directories.ok() && directories->empty()) return {};
   for (const auto& directory : directories.ok() ? *directories : std::vector<std::filesystem::path>()) {
@@ -179,22 +268,24 @@ Status BlobStore::ResumeStagedBlob(const std::filesystem::path& path) {
   const std::optional<RequestId> blob = ParseBlobPath(path);
   if (!group || !blob) return {};
   const StagedKey key{static_cast<GroupId>(*group), *blob};
-  const auto has_blob = [&](const GroupStorage* leaf) { return HasCompleteBlob(leaf->header.id, *blob); };
-  if (std::ranges::any_of(state_.ListLeaves(key.first), has_blob)) return {};  // A staged copy would hide it.
+  if (!MayResumeBlob(key)) return {};
   const auto reader = BlobFileReader::Open(path, *blob, std::nullopt);
   if (!reader.ok()) return reader.status();
   const std::filesystem::path staging_path = CreateStagingPath();
   KASKADE_RETURN_IF_ERROR(context_.file_system.Rename(path, staging_path));
-  const BlockChecksums& checksums = (*reader)->checksums();
-  staged_blobs_[key] = {
-      .group = key.first,
-      .writer = std::make_shared<BlobFileWriter>(context_.file_system, staging_path, checksums.size()),
-      .block_checksums = checksums,
-      .size = checksums.size(),
-      .crc32c = checksums.CombineRange(0, checksums.size()),
-      .verification = std::make_shared<Verification>(Verification{.size = checksums.size()})};
-  VerifyResumedBlob(key, 0);
+  AddResumedBlob(key, staging_path, (*reader)->checksums());
   return {};
+}
+
+void BlobStore::AddResumedBlob(const StagedKey& key, const std::filesystem::path& path,
+                               const BlockChecksums& checksums) {
+  staged_blobs_[key] = {.group = key.first,
+                        .writer = std::make_shared<BlobFileWriter>(context_.file_system, path, checksums.size()),
+                        .block_checksums = checksums,
+                        .size = checksums.size(),
+                        .crc32c = checksums.CombineRange(0, checksums.size()),
+                        .verification = std::make_shared<Verification>(Verification{.size = checksums.size()})};
+  VerifyResumedBlob(key, 0);
 }
 
 void BlobStore::VerifyResumedBlob(const StagedKey& key, uint64_t offset) {
@@ -246,7 +337,11 @@ void BlobStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, const
   staged.block_checksums.Append(data.view());  // Here, because its verification left the chunk in this CPU's cache.
   staged.crc32c = skipped_size == 0 ? CombineCrc32c(staged.crc32c, chunk.crc32c, data.size())
                                     : ComputeCrc32c(data.view(), staged.crc32c);
-  if (staged.writer) return AppendToFile(key, {data}, {std::move(done)});
+  if (staged.writer) {
+    // The checksums come first, so that a crash loses no acknowledged block. A start ignores those past the bytes.
+    if (staged.checksum_file_size != 0) AppendChecksums(key, staged);
+    return AppendToFile(key, {data}, {std::move(done)});
+  }
   if (!data.empty()) piece_bytes_ += GetPieceCost(staged.pieces.emplace_back(data));
   staged.piece_waiters.push_back(std::move(done));
   if (staged.size > kMaxPackedBlobSize || !context_.options.packs_blobs) {
@@ -315,6 +410,7 @@ void BlobStore::DropStagedBlob(const StagedKey& key) {
   TakePieces(staged);
   // As for a file, whose queued writes still succeed.
   for (StatusCallback& waiter : staged.piece_waiters) context_.Post([waiter = std::move(waiter)] { waiter({}); });
+  RemoveChecksumFile(key, staged);
   if (staged.writer) {
     context_.blob_writers.Submit(key.second, [this, writer = std::move(staged.writer)] {
       context_.RequireOk(context_.file_system.Remove(writer->path()));
@@ -506,6 +602,7 @@ void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, S
   if (status.ok()) {
     completion_counts_[GetCompletionSlot(key.second)] = ++completion_count_;
     user_search_.RemoveBlob(blob_key);
+    RemoveChecksumFile(key, staged);
     staged_blobs_.erase(key);
   } else {
     DropStagedBlob(key);
@@ -714,6 +811,8 @@ TimePoint BlobStore::ExpireStagedBlobs(TimePoint now) {
     } else if (now >= blob.idle_time + kPieceTimeout && !blob.writer && blob.waiters.empty() &&
                blob.piece_waiters.empty()) {
       MoveToFile(StagedKey(key));
+    } else if (blob.needs_sync && now >= blob.idle_time + kRetainedSyncDelay && blob.waiters.empty()) {
+      SyncRetainedBlob(key, blob);
     }
   }
   return next_poll_time_;

@@ -43,6 +43,7 @@ class BlobStore {
   void CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c, StatusCallback done);
   bool HasCompleteBlob(GroupId group, RequestId blob) const { return FindCompleteSize(group, blob).has_value(); }
   std::vector<RequestId> ListUnusedBlobs(GroupId group) const;
+  bool RetainBlob(GroupId group, RequestId blob);
   // `record` is the record that uses the blob, or null if the caller does not know it.
   void ReadBlob(GroupId group, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
                 Verifier verifier, Store::ReadCallback done);
@@ -58,7 +59,7 @@ class BlobStore {
   void DropStagedBlobs(GroupId group);
   // Keeps the incomplete blobs for the next start, as far as possible. Requires: `blob_writers` has stopped.
   void SuspendStagedBlobs();
-  // Stages the blobs that the previous process has suspended. Requires: the state is recovered.
+  // Stages the blobs that the previous process has suspended or retained. Requires: the state is recovered.
   Status ResumeStagedBlobs();
   // Call at the start. Makes each unused blob whose file has another size incomplete, before a record can use it.
   void CheckUnusedBlobSizes();
@@ -95,6 +96,8 @@ class BlobStore {
     BlockChecksums block_checksums{RequestId()};
     uint64_t size = 0;
     uint32_t crc32c = 0;
+    uint64_t checksum_file_size = 0;             // Including the queued writes. It is 0 unless the blob is retained.
+    bool needs_sync = false;                     // That file has grown since both files were synced.
     TimePoint idle_time = kNever;                // Set by Poll after each use.
     std::vector<StatusCallback> waiters;         // Not empty while the blob is being completed.
     bool is_provisional = false;                 // Of that completion.
@@ -119,7 +122,15 @@ class BlobStore {
   std::vector<Bytes> TakePieces(StagedBlob& staged);
   void AppendToFile(const StagedKey& key, std::vector<Bytes> pieces, std::vector<StatusCallback> waiters);
   std::filesystem::path CreateStagingPath();
+  // Appends the checksums of the blocks that have become whole to the checksum file.
+  void AppendChecksums(const StagedKey& key, StagedBlob& staged);
+  void SyncRetainedBlob(const StagedKey& key, StagedBlob& staged);
+  void RemoveChecksumFile(const StagedKey& key, const StagedBlob& staged);
   Status ResumeStagedBlob(const std::filesystem::path& path);
+  Status ResumeRetainedBlobs();
+  Status ResumeRetainedBlob(const std::filesystem::path& staging_path);
+  bool MayResumeBlob(const StagedKey& key) const;
+  void AddResumedBlob(const StagedKey& key, const std::filesystem::path& path, const BlockChecksums& checksums);
   // Reads one chunk at a time from `offset` on, and drops the staged blob if a read fails.
   void VerifyResumedBlob(const StagedKey& key, uint64_t offset);
   void ReadStagedBlob(const StagedKey& key, uint64_t offset, uint32_t length, Store::ReadCallback done);

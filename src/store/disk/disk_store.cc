@@ -466,6 +466,8 @@ class JournaledStore final : public DiskStore {
   bool HasCompleteBlob(GroupId group, RequestId blob) const override { return blobs_.HasCompleteBlob(group, blob); }
   std::vector<RequestId> ListUnusedBlobs(GroupId group) const override { return blobs_.ListUnusedBlobs(group); }
 
+  bool RetainBlob(GroupId group, RequestId blob) override { return blobs_.RetainBlob(group, blob); }
+
   std::optional<std::string> FindReplacedKey(GroupId group, RequestId blob) const override {
     const GroupStorage* storage = state_.FindGroup(group);
     if (storage == nullptr) return std::nullopt;

@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "store/blob/blob_file.h"
 #include "store/blob/pack_format.h"
+#include "store/blob/staged_checksums.h"
 #include "store/files/identity_file.h"
 #include "store/journal/journal_format.h"
 #include "store/journal/sync_mark.h"
@@ -40,7 +41,7 @@ void ListPackedBlobs(const std::filesystem::path& path, const PackCodec& codec, 
 }
 
 Status DamageTrackedFiles(const Layout& layout, std::mt19937_64& random) {
-  for (const auto& directory : {layout.index(), layout.segments()}) {
+  for (const auto& directory : {layout.index(), layout.segments(), layout.staged_checksums()}) {
     const auto paths = ListDirectory(directory);
     if (!paths.ok()) return paths.status();
     for (const auto& path : *paths) {
@@ -134,7 +135,13 @@ Status SimulatePowerLoss(const std::filesystem::path& directory, uint64_t seed) 
   }
   const auto staged_files = ListDirectory(layout.staging());
   if (!staged_files.ok()) return staged_files.status();
-  for (const auto& path : *staged_files) KASKADE_RETURN_IF_ERROR(DamageUnsyncedBytes(path, 0, random));
+  for (const auto& path : *staged_files) {
+    // The bytes are synced before their checksums.
+    const std::filesystem::path checksum_path = layout.GetChecksumPath(path);
+    const Result<uint64_t> file_size = GetFileSize(checksum_path);
+    const uint64_t synced_size = file_size.ok() ? ReadUnsyncedOffset(layout, checksum_path).value_or(*file_size) : 0;
+    KASKADE_RETURN_IF_ERROR(DamageUnsyncedBytes(path, GetChecksummedSize(synced_size), random));
+  }
   return DamageTrackedFiles(layout, random);
 }
 

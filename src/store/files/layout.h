@@ -52,6 +52,7 @@ struct Layout {
   std::filesystem::path segments() const { return directory / "segments"; }
   std::filesystem::path index() const { return directory / "index"; }
   std::filesystem::path staging() const { return directory / "staging"; }
+  std::filesystem::path staged_checksums() const { return directory / "staged-checksums"; }
   std::filesystem::path suspended() const { return directory / "suspended"; }
   std::filesystem::path unsynced() const { return directory / "unsynced"; }
   std::filesystem::path damaged() const { return directory / "damaged"; }
@@ -61,6 +62,9 @@ struct Layout {
   // While this empty file exists, the packed blobs of kUnknownInstance are kept.
   std::filesystem::path unknown_blob_mark() const { return damaged() / "packed-blobs"; }
 
+  std::filesystem::path GetChecksumPath(const std::filesystem::path& staging_path) const {
+    return staged_checksums() / staging_path.filename();
+  }
   std::filesystem::path GetInodeReservePath(size_t number) const;
   std::filesystem::path GetSegmentPath(SegmentId segment) const;
   // The hard link to a segment that a salvage could not read. While it exists, the file must not be modified.

@@ -31,7 +31,8 @@ void WriteMarker(const fs::path& marker, uint64_t offset = 0) {
 
 bool SyncTracker::IsTracked(const fs::path& path) const {
   const std::string& name = path.native();
-  return name.starts_with(index_prefix_) || (name >= first_survivor_path_ && name <= last_survivor_path_);
+  return name.starts_with(index_prefix_) || name.starts_with(checksum_prefix_) ||
+         (name >= first_survivor_path_ && name <= last_survivor_path_);
 }
 
 Result<std::shared_ptr<File>> SyncTracker::CreateFile(const fs::path& path) {

@@ -1,7 +1,7 @@
 #pragma once
 
-// Records in the directory `unsynced/` which writes to the index and to survivor segments are not durable yet, so that
-// SimulatePowerLoss can drop them from another process. Only a node with a fault file does this.
+// Records in the directory `unsynced/` which writes to the index, to survivor segments and to staged checksums are not
+// durable yet, so that SimulatePowerLoss can drop them from another process. Only a node with a fault file does this.
 
 #include <optional>
 
@@ -28,6 +28,7 @@ class SyncTracker : public FileSystem {
 
   const Layout layout_;
   const std::string index_prefix_ = layout_.index() / "";
+  const std::string checksum_prefix_ = layout_.staged_checksums() / "";
   const std::string first_survivor_path_ = layout_.GetSegmentPath(kFirstSurvivorSegment);
   const std::string last_survivor_path_ = layout_.GetSegmentPath(UINT32_MAX);
 };

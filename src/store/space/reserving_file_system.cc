@@ -196,8 +196,8 @@ void ReservingFileSystem::GrowReserve(uint64_t size) {
 uint64_t ReservingFileSystem::GetKeptBytes(const std::filesystem::path& path) const {
   const std::filesystem::path directory = path.parent_path();
   if (directory == layout_.segments() && path < layout_.GetSegmentPath(kFirstSurvivorSegment)) return 0;
-  const bool is_blob = directory == layout_.staging() || directory.parent_path() == layout_.blobs() ||
-                       directory.parent_path() == layout_.suspended();
+  const bool is_blob = directory == layout_.staging() || directory == layout_.staged_checksums() ||
+                       directory.parent_path() == layout_.blobs() || directory.parent_path() == layout_.suspended();
   return std::min(blob_kept_bytes_.load(), is_blob ? UINT64_MAX : kJournalBytes);
 }
 
