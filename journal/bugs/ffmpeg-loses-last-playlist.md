@@ -10,6 +10,10 @@
 **Failed attempt.** The later put first waited for the headers of its host's earlier connections, for up to 4 s. An independent model tester of the fixes opened one idle connection:
 the waiting puts then used up `--max-connections`, and the newest playlists were the refused ones.
 
+**Still open.** Another such tester lost a handshake's last ACK and the packets after it, so the earlier connection was accepted last: 42 of 600 playlists were stale at 25% loss, and 1 of 400 at 10%.
+The kernel does not report the time of a SYN. Dating a connection back by its first round trip, if that took 100 ms or more, only halved the count (7 of 200), probably since tail loss probes come sooner.
+Dating all of them back would reorder connections that are accepted in one batch, without any loss. So that was undone.
+
 **Rejected:** superseding a late put whose connection is older than a committed one. A client that opens connections in advance would lose an acknowledged put that it sent after the other had ended.
 
 **Cost.** Up to 6 MiB. A client that sends a chunked put without `Expect` on a connection that it opened before another such put of that key must repeat it once.

@@ -11,6 +11,10 @@
 
 Comparing the group's lineage with that epoch would miss a group that was restarted both before and after the upgrade.
 
+An independent model tester of these fixes found two gaps. `--create` returned before the check of the version `null`, and now counts that version as an object that it would hide.
+And a put that a restore of the site had lost was deleted before its group's first restart, which then counted as proof again. An absent key is now a `conflict` also if the put's term is not in the map's history,
+or if the group ran requests in a later term before its restart.
+
 **Cost.** The comparison reads the quarantined payload once more. In a cluster with a restart before the upgrade, absent keys from earlier terms need `--create`. Epoch records have one more section.
 An unreadable live value that only has the same checksum now needs `--overwrite` if it is newer.
 

@@ -137,14 +137,17 @@ Result<std::optional<ObjectRecord>> QuarantineClient::FindAppliedRecord(const Ob
     }
   }
   if (newest) return newest;
-  // Only in a restarted group, and after the upgrade, does the delete of an absent key leave a tombstone.
-  if (!tombstone_epoch_ && row.lineage != 0 && map_.HasVersion(ClusterVersion::kServersAfter030)) {
-    const Result<nlohmann::json> reply = admin_.CallMonitor({{"command", "releases"}}, timeout_);
+  const Status unknown(StatusCode::kOutcomeUnknown, "it may have been deleted without a tombstone that remains");
+  // Only in a restarted group, and after the upgrade, does the delete of an absent key leave a tombstone. A term of an
+  // abandoned map was lost through a restore, which restarts no group.
+  if (may_be_purged || row.lineage == 0 || !map_.HasVersion(ClusterVersion::kServersAfter030)) return unknown;
+  const Epoch term = quarantined.position.term;
+  if (!has_tombstones_by_term_.contains(term)) {
+    const Result<nlohmann::json> reply = admin_.CallMonitor({{"command", "check-term"}, {"term", term}}, timeout_);
     KASKADE_RETURN_IF_ERROR(reply.status());
-    tombstone_epoch_ = reply->at("tombstone_epoch").get<Epoch>();
+    has_tombstones_by_term_[term] = reply->at("has_tombstones").get<bool>();
   }
-  if (may_be_purged || row.lineage == 0 || !tombstone_epoch_ || quarantined.position.term < *tombstone_epoch_)
-    return MakeError(StatusCode::kOutcomeUnknown, "it may have been deleted without a tombstone that remains");
+  if (!has_tombstones_by_term_.at(term)) return unknown;
   return newest;
 }
 

@@ -63,7 +63,7 @@ class QuarantineClient {
   AdminClient& admin_;
   const ClusterMap map_;
   const Duration timeout_;
-  std::optional<Epoch> tombstone_epoch_;  // See MonitorState.
+  std::map<Epoch, bool> has_tombstones_by_term_;  // What the monitors have answered.
 };
 
 }  // namespace kaskade

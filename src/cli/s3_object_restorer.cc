@@ -117,7 +117,9 @@ S3ObjectRestorer::Plan S3ObjectRestorer::PlanPut(const QuarantinedS3Record& reco
   const bool keeps_id = is_same_bucket && (is_null || (is_id_free && version_id.term < lineage));
   if (!keeps_id) plan.target.version_id.reset();
   if (!keeps_id && head_.newest_version && IsCurrent(*head_.newest_version, record)) return {kCurrent};
-  const bool hides_object = keeps_id ? live.has_value() : head_.object.has_value();
+  // The version `null` stays behind all others, even if it was written after a fork that has undone the versioning.
+  const bool is_null_newest = newest_version_id_ == kNullVersionId;
+  const bool hides_object = keeps_id ? live || is_null_newest : head_.object.has_value();
   if (options_.overwrites || (options_.creates && !hides_object)) return plan;
   if (!is_same_bucket) return {kConflict};
   if (keeps_id && live) {
@@ -125,9 +127,8 @@ S3ObjectRestorer::Plan S3ObjectRestorer::PlanPut(const QuarantinedS3Record& reco
     return is_older ? plan : Plan{kConflict};
   }
   if (!options_.creates && !IsAbsentSinceFork(keys_.GetVersionKey(version_id), record)) return {kConflict};
-  // A version that keeps its ID stays behind later ones. But a key without any may have had a later marker, and the
-  // version `null` stays behind all others even if it was written after a fork that has undone the versioning.
-  const bool is_ordered_by_id = keeps_id && !is_null && newest_version_id_.value_or(kNullVersionId) != kNullVersionId;
+  // A version that keeps its ID stays behind later ones. But a key without any may have had a later marker.
+  const bool is_ordered_by_id = keeps_id && !is_null && newest_version_id_ && !is_null_newest;
   return is_ordered_by_id || IsKeyUnchanged(record) ? plan : Plan{kConflict};
 }
 

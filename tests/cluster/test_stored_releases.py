@@ -133,6 +133,7 @@ def test_cluster_of_release_030_opens(unstarted_cluster, map_source):
         verify_and_delete_versions(s3)
         verify_s3_objects(s3)
         # Release 0.3.0 kept no trace of the delete of an absent key, so only the operator can rule one out.
+        assert cluster.run("quarantine", "restore", "forked", check=False).stdout.startswith(b"conflict")
         cluster.run("quarantine", "restore", "forked", "--create")
         assert cluster.get_object("forked") == FORKED_VALUE
 

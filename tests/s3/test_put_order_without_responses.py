@@ -59,3 +59,12 @@ def test_late_put_of_an_earlier_connection_is_refused(s3_cluster, s3, bucket):
             assert read_playlist(s3, bucket) == b"later"
             assert send_put(earlier, b"repeated") == 200
             assert read_playlist(s3, bucket) == b"repeated"
+
+
+def test_idle_connection_delays_no_put(s3_cluster, s3, bucket):
+    with run_gateway(s3_cluster, "--max-connections=8") as (endpoint, _), endpoint.connect():
+        for index in range(40):
+            with endpoint.connect() as connection:
+                connection.sendall(format_put(endpoint, bucket, b"%d" % index))
+                assert connection.recv(12) == b"HTTP/1.1 200"
+        assert read_playlist(s3, bucket) == b"39"

@@ -17,8 +17,9 @@ def test_put_after_a_lost_enabling_stays_current(start_cluster):
         for key in keys:
             assert "VersionId" not in s3.put_object(Bucket="clips", Key=key, Body=b"later")
         return_disk(cluster, 2)
-        assert run_restore(cluster, "--all")[0] == CONDITION_FAILED
-        assert [read_object(s3, "clips", key) for key in keys] == [b"later"] * len(keys)
+        for options in ([], ["--create"]):
+            assert run_restore(cluster, "--all", *options)[0] == CONDITION_FAILED
+            assert [read_object(s3, "clips", key) for key in keys] == [b"later"] * len(keys)
 
 
 def test_delete_in_a_predecessor_does_not_follow_the_restored_put(start_cluster):

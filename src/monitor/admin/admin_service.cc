@@ -172,6 +172,12 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
     return send_report(std::move(health));
   }
   if (command == "status") return send_report(DescribeCluster(view_));
+  if (command == "check-term") {
+    const MonitorState& state = view_.log.GetState();
+    const Epoch term = request.at("term");
+    return SendReply(
+        caller, json{{"has_tombstones", term >= state.tombstone_epoch && (term == 0 || state.MayDescendFrom(term))}});
+  }
   if (command == "releases") return SendReply(caller, DescribeReleases(view_.log.GetState()));
   if (command == "explain") {
     const Result<GroupId> group = FindLeaf(view_.GetMap(), request.at("group"));

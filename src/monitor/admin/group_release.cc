@@ -169,7 +169,7 @@ nlohmann::json DescribeReleases(const MonitorState& state) {
   for (const auto& [group, release] : ListCurrentReleases(state))
     releases.push_back(
         {{"group", group}, {"lineage", release.lineage}, {"previous_lineage", release.previous_lineage}});
-  return {{"releases", releases}, {"tombstone_epoch", state.tombstone_epoch}};
+  return {{"releases", releases}};
 }
 
 std::vector<ReleasedLineage> ParseReleases(const nlohmann::json& reply) {

@@ -20,6 +20,13 @@ bool DoPurgedTombstonesPrecede(const GroupLog& log, LogPosition version) {
              RequestPresence::kPresent;
 }
 
+// Whether the group ran requests without `version` before its restart. A delete among them may have left no tombstone.
+bool HasServedBeforeRestart(const Replica& replica, LogPosition version) {
+  return version.term != 0 && std::ranges::any_of(replica.log.ListTermEnds(), [&](const RequestResult& end) {
+           return end.position.term > version.term && end.position.term < replica.row().lineage;
+         });
+}
+
 }  // namespace
 
 void QuarantineServer::HandleRequest(PeerId sender, QuarantineRequest request) {
@@ -73,7 +80,8 @@ void QuarantineServer::LookUpRecord(PeerId sender, const QuarantineRequest& requ
     const Group* copy = groups_.Find(group);
     if (const std::optional<StoredObject> stored = context_.store.Lookup(group, version.key))
       reply.versions.push_back({stored->record, group});
-    else if (copy == nullptr || !DoPurgedTombstonesPrecede(copy->replica().log, version.position))
+    else if (copy == nullptr || !DoPurgedTombstonesPrecede(copy->replica().log, version.position) ||
+             HasServedBeforeRestart(copy->replica(), version.position))
       reply.code = StatusCode::kOutcomeUnknown;
     context_.network.Send(sender, std::move(reply));
   });
