@@ -7,6 +7,6 @@
 **Fix.** After the monitor's approval, the command has the two remaining voters of each affected group sync a write and probe each other, within 3 s. That covers both cases, so the monitor may go on accepting a change of term,
 without which the command rarely passed on noisy hosts. A no-op in each group was rejected: any pair commits it, and it costs a write for each group instead of each node.
 
-**Cost.** One sync on each of those nodes, and about 20 ms. The command must reach the nodes. Below cluster version 4 it checks only the reports.
+**Cost.** One sync on each of those nodes, and at least one poll of 20 ms. The command must reach the nodes. Below cluster version 4 it checks only the reports.
 
 **Test.** `test_ok_to_stop_beside_idle_failed_voter.py`.

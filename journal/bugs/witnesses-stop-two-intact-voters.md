@@ -24,6 +24,8 @@ machine's tmpfs it is a machine restored with its memory, which the fault model 
 
 **Cost.** A witness that was disconnected or down for 30 s, returns, and is needed for the majority before the next epoch, now also needs half of the named monitors to run. One write to tmpfs for each reply of a witness.
 
+More witnesses are now certain in the simulator, and 3,000 seeds no longer caught `new_witnesses_certify` or `restarted_monitor_answers`. Unit tests catch both.
+
 ## What no system can fix
 
 After a reboot of all three machines, two nodes cannot continue alone. Let nodes 1 and 2 certify an epoch while node 0 is down. Then etcd and node 1 return to a snapshot from a graceful stop before it, and nodes 0 and 1 start.
