@@ -64,6 +64,7 @@ bool UploadOperation::AdvanceCandidate(Candidate& candidate) {
                         .progress_time = context_.clock.now});
     return true;
   } else if (*candidate.staged_size < window_offset_ && !holders_.empty()) {
+    if (IsAheadOfOtherCopies(candidate)) return false;  // Their replies and timeouts advance the upload.
     CopyNextChunk(candidate);
   } else {
     candidate.next_send_time = context_.clock.now + context_.options.resend_interval;
@@ -82,6 +83,17 @@ bool UploadOperation::FreeHolderSlot() {
   if (Contains(GetRow().voters, former_voter->member)) return false;
   holders_.erase(former_voter);
   return true;
+}
+
+// If two copies are needed, the lead of one gains nothing, and occupies a source.
+bool UploadOperation::IsAheadOfOtherCopies(const Candidate& candidate) const {
+  const auto is_voter = [&](const Holder& holder) { return Contains(GetRow().voters, holder.member); };
+  std::optional<uint64_t> other_size;
+  for (const Candidate& other : candidates_) {
+    if (other.tag != 0 && other.failure_count == 0) other_size = std::max(other_size, other.staged_size);
+  }
+  return std::ranges::none_of(holders_, is_voter) && other_size &&
+         candidate.staged_size >= *other_size + context_.options.chunk_size;
 }
 
 void UploadOperation::CopyNextChunk(Candidate& candidate) {

@@ -173,6 +173,7 @@ class UploadOperation final : public TransferOperation, public std::enable_share
   bool AdvanceCandidate(Candidate& candidate);
   // Returns whether another holder fits, after dropping a former voter if necessary.
   bool FreeHolderSlot();
+  bool IsAheadOfOtherCopies(const Candidate& candidate) const;
   void CopyNextChunk(Candidate& candidate);
   NodeId ChooseSource(const Candidate& candidate) const;
   void LeaveSource(Candidate& candidate);
