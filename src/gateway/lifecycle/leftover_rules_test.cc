@@ -14,14 +14,6 @@ using testing::SizeIs;
 
 class LeftoverRulesTest : public testing::Test {
  protected:
-  std::string PrepareUpload() { return client_.Run(cluster_.first.PrepareUpload()); }
-
-  std::string CompleteUpload() {
-    std::string upload_id = PrepareUpload();
-    EXPECT_EQ(client_.Run(cluster_.first.Complete(upload_id)), kOk);
-    return upload_id;
-  }
-
   void RunDays(int day_count) {
     for (int day = 0; day < day_count; ++day) {
       client_.Run(jobs_.cursors.RunPassIfDue());
@@ -31,7 +23,7 @@ class LeftoverRulesTest : public testing::Test {
 
   // Returns the bytes of a part of an upload that has been aborted and collected.
   Object CollectPart() {
-    const std::string upload_id = PrepareUpload();
+    const std::string upload_id = cluster_.PrepareUpload();
     Object data = client_.objects.at(cluster_.GetKeys(kPartDataPrefix).at(0));
     EXPECT_EQ(client_.Run(cluster_.first.Abort(upload_id)), kOk);
     RunDays(3);
@@ -78,7 +70,7 @@ TEST_F(LeftoverRulesTest, AttemptOfAnOpenUploadStays) {
 }
 
 TEST_F(LeftoverRulesTest, SecondCopyOfANullVersionIsDeletedWithoutItsParts) {
-  CompleteUpload();
+  cluster_.CompleteUpload();
   CopyToNullVersion();
   RunDays(5);
   EXPECT_THAT(cluster_.GetKeys(kVersionPrefix), IsEmpty());
@@ -95,7 +87,7 @@ TEST_F(LeftoverRulesTest, NullVersionBesideAnotherObjectStays) {
 
 TEST_F(LeftoverRulesTest, ResultOutlivesItsObjectAndIsNeverDenied) {
   client_.Run(cluster_.first.buckets.EnableVersioning("bucket"));
-  const std::string upload_id = CompleteUpload();
+  const std::string upload_id = cluster_.CompleteUpload();
   const auto repeat_completion = [&] {
     return client_.Run(cluster_.third.uploads.Complete(GetName(), upload_id, TestGateway::MakeCompletion()));
   };
@@ -109,7 +101,7 @@ TEST_F(LeftoverRulesTest, ResultOutlivesItsObjectAndIsNeverDenied) {
   EXPECT_THAT(cluster_.GetKeys(kResultPrefix), IsEmpty());
   EXPECT_EQ(client_.Run(cluster_.third.Complete(upload_id)), "InternalError");
 
-  const std::string aborted_id = PrepareUpload();
+  const std::string aborted_id = cluster_.PrepareUpload();
   ASSERT_EQ(client_.Run(cluster_.first.Abort(aborted_id)), kOk);
   EXPECT_EQ(client_.Run(cluster_.third.Complete(aborted_id)), "NoSuchUpload");
 }

@@ -19,7 +19,10 @@ Task<> EarlyCollector::RunPassIfDue() {
   std::optional<std::string> cursor = co_await cursor_.FindIfDue();
   while (cursor) {
     if (const bool has_turn = co_await TakeTurn(*cursor); !has_turn) co_return;
-    const ListPage page = co_await storage_.List(std::string(kGarbagePrefix), *cursor, kPageSize);
+    // An index server may still have a record that a restore of the site has undone.
+    const ListOptions options{
+        .prefix = std::string(kGarbagePrefix), .start_after = *cursor, .limit = kPageSize, .bypasses_index = true};
+    const ListPage page = co_await storage_.List(options);
     if (const bool is_needed = co_await IsSpaceNeeded(); !is_needed) co_return;
     const auto collect = [&](size_t index) -> Task<> {
       KASKADE_COVER("s3_garbage_is_collected_early");

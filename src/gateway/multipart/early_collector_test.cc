@@ -14,8 +14,7 @@ class EarlyCollectorTest : public testing::Test {
  protected:
   // Each object replaces the previous one.
   void CompleteUploads(int count) {
-    for (int index = 0; index < count; ++index)
-      ASSERT_EQ(client_.Run(cluster_.first.Complete(client_.Run(cluster_.first.PrepareUpload()))), kOk);
+    for (int index = 0; index < count; ++index) cluster_.CompleteUpload();
   }
 
   // Returns the keys of the parts that remain.

@@ -13,14 +13,6 @@ using testing::SizeIs;
 
 class GarbageCollectorTest : public testing::Test {
  protected:
-  std::string PrepareUpload() { return client_.Run(cluster_.first.PrepareUpload()); }
-
-  std::string CompleteUpload() {
-    std::string upload_id = PrepareUpload();
-    EXPECT_EQ(client_.Run(cluster_.first.Complete(upload_id)), kOk);
-    return upload_id;
-  }
-
   std::vector<std::string> GetParts() const { return cluster_.GetKeys(kPartDataPrefix); }
 
   TestCluster cluster_;
@@ -28,7 +20,7 @@ class GarbageCollectorTest : public testing::Test {
 };
 
 TEST_F(GarbageCollectorTest, KeepsThePartsOfAReplacedObjectForTheGracePeriod) {
-  CompleteUpload();
+  cluster_.CompleteUpload();
   const auto reader = client_.Run(ObjectReader::Open(cluster_.first.storage, cluster_.first.buckets, GetName(), {}));
   ASSERT_TRUE(client_.Run(reader->SelectRange({4, 8})));
   client_.Run(cluster_.second.Put("new"));
@@ -41,7 +33,7 @@ TEST_F(GarbageCollectorTest, KeepsThePartsOfAReplacedObjectForTheGracePeriod) {
 }
 
 TEST_F(GarbageCollectorTest, CollectsReplacedAndUnusedPartsAndThenReadsNothingOfTheObject) {
-  const std::string upload_id = PrepareUpload();
+  const std::string upload_id = cluster_.PrepareUpload();
   for (uint32_t number = 2; number < 30; ++number) client_.Run(cluster_.first.WritePart(upload_id, number, "unused"));
   client_.Run(cluster_.first.WritePart(upload_id, 2, "second"));
   ASSERT_EQ(client_.Run(cluster_.first.Complete(upload_id)), kOk);
@@ -77,7 +69,7 @@ TEST_F(GarbageCollectorTest, RacingCollectorsLeaveNoRecord) {
 }
 
 TEST_F(GarbageCollectorTest, GarbageWithAnUnavailablePartIsQueuedAgain) {
-  CompleteUpload();
+  cluster_.CompleteUpload();
   client_.Run(cluster_.second.Sweep(1));
   client_.Run(cluster_.first.Delete());
   const ObjectInfo garbage = client_.objects.at(cluster_.GetKeys(kGarbagePrefix).at(0)).info;
@@ -91,7 +83,7 @@ TEST_F(GarbageCollectorTest, GarbageWithAnUnavailablePartIsQueuedAgain) {
 
 TEST_F(GarbageCollectorTest, KeepsThePartsOfARetainedObjectUntilItIsDiscardedOrRestored) {
   for (const bool is_restored : {false, true}) {
-    CompleteUpload();
+    cluster_.CompleteUpload();
     client_.Run(cluster_.second.Sweep(1));
     const Object object = client_.objects.at(cluster_.GetKeys(kObjectPrefix).at(0));
     client_.Run(cluster_.first.Put("lost"));
@@ -111,7 +103,7 @@ TEST_F(GarbageCollectorTest, KeepsThePartsOfARetainedObjectUntilItIsDiscardedOrR
 }
 
 TEST_F(GarbageCollectorTest, RecordOfUnusedPartsThatLostItsMetadataDeletesNoPart) {
-  CompleteUpload();
+  cluster_.CompleteUpload();
   client_.objects.at(cluster_.GetKeys(kGarbagePrefix).at(0)).info.metadata.clear();
   client_.Run(cluster_.second.Sweep(1));
   EXPECT_THAT(cluster_.GetKeys(kGarbagePrefix), IsEmpty());
@@ -121,7 +113,7 @@ TEST_F(GarbageCollectorTest, RecordOfUnusedPartsThatLostItsMetadataDeletesNoPart
 TEST_F(GarbageCollectorTest, AbortDeletesItsPartsAtOnceOrLeavesThemToTheCollector) {
   for (const bool crashes : {false, true}) {
     client_.max_page_size = 1;
-    cluster_.RunUntilCrash(cluster_.first.Abort(PrepareUpload()), [&] { return crashes; });
+    cluster_.RunUntilCrash(cluster_.first.Abort(cluster_.PrepareUpload()), [&] { return crashes; });
     EXPECT_THAT(GetParts(), SizeIs(crashes ? 2 : 0));
     client_.Run(cluster_.second.Sweep(1));
     EXPECT_THAT(cluster_.GetDataKeys(), IsEmpty());
@@ -130,13 +122,13 @@ TEST_F(GarbageCollectorTest, AbortDeletesItsPartsAtOnceOrLeavesThemToTheCollecto
 
 TEST_F(GarbageCollectorTest, PartsThatAnAbortHasDeletedAreNotListedAsThoseOfAnOpenUpload) {
   MultipartStore& uploads = cluster_.first.uploads;
-  const OpenUpload upload = client_.Run(uploads.GetOpen(GetName(), PrepareUpload()));
+  const OpenUpload upload = client_.Run(uploads.GetOpen(GetName(), cluster_.PrepareUpload()));
   ASSERT_EQ(client_.Run(cluster_.second.Abort(upload.keys.id)), kOk);
   EXPECT_EQ(client_.Run(TestGateway::GetOutcome(uploads.ListParts(upload, 0, 10))), "NoSuchUpload");
 }
 
 TEST_F(GarbageCollectorTest, KeepsTheResultOfACompletionAfterItsPartsAreCollected) {
-  const std::string upload_id = CompleteUpload();
+  const std::string upload_id = cluster_.CompleteUpload();
   client_.Run(cluster_.first.Put("newer"));
   client_.Run(cluster_.second.Sweep(2));
   EXPECT_THAT(GetParts(), IsEmpty());
@@ -152,7 +144,7 @@ TEST_F(GarbageCollectorTest, KeepsTheResultOfACompletionAfterItsPartsAreCollecte
 }
 
 TEST_F(GarbageCollectorTest, KeepsAnUploadUntilItsLifetimeEnds) {
-  PrepareUpload();
+  cluster_.PrepareUpload();
   client_.Run(cluster_.second.Sweep(2, 1h));
   EXPECT_THAT(cluster_.GetDataKeys(), SizeIs(5));
   client_.AdvanceTime(2h);
@@ -163,8 +155,8 @@ TEST_F(GarbageCollectorTest, KeepsAnUploadUntilItsLifetimeEnds) {
 }
 
 TEST_F(GarbageCollectorTest, KeepsThePartsOfALostObjectOrUploadUntilItsBucketIsDeleted) {
-  CompleteUpload();
-  PrepareUpload();
+  cluster_.CompleteUpload();
+  cluster_.PrepareUpload();
   for (const std::string& key : cluster_.GetDataKeys()) {
     if (!key.starts_with(kPartDataPrefix)) client_.LoseKey(key);
   }
@@ -178,7 +170,7 @@ TEST_F(GarbageCollectorTest, KeepsThePartsOfALostObjectOrUploadUntilItsBucketIsD
 }
 
 TEST_F(GarbageCollectorTest, ReclaimsAnObjectThatSurvivedALossAndWasDeletedLater) {
-  CompleteUpload();
+  cluster_.CompleteUpload();
   const auto survivor = *client_.objects.find(cluster_.GetKeys(kObjectPrefix).at(0));
   client_.LoseKey(survivor.first);
   client_.objects.insert(survivor);
@@ -188,7 +180,7 @@ TEST_F(GarbageCollectorTest, ReclaimsAnObjectThatSurvivedALossAndWasDeletedLater
 }
 
 TEST_F(GarbageCollectorTest, FreesTheUploadsOfADeletedBucketWhoseTombstoneFullDisksRefuse) {
-  PrepareUpload();
+  cluster_.PrepareUpload();
   client_.Run(cluster_.second.Sweep(1, 1h));
   client_.is_full = true;
   client_.Run(cluster_.first.buckets.Delete("bucket"));
@@ -198,9 +190,9 @@ TEST_F(GarbageCollectorTest, FreesTheUploadsOfADeletedBucketWhoseTombstoneFullDi
 }
 
 TEST_F(GarbageCollectorTest, FreesEverythingOnFullDisks) {
-  CompleteUpload();
-  const std::string aborted_id = PrepareUpload();
-  PrepareUpload();
+  cluster_.CompleteUpload();
+  const std::string aborted_id = cluster_.PrepareUpload();
+  cluster_.PrepareUpload();
   client_.Run(cluster_.second.Sweep(1, 1h, 1h));
   client_.is_full = true;
   EXPECT_EQ(client_.Run(cluster_.first.Put("x")), "InsufficientStorage");

@@ -88,7 +88,7 @@ void DrawUpgrade(KeyedRandom& random, Scenario& scenario) {
   using enum Action;
   scenario.released_request_count = random.DrawInteger(5, scenario.request_count * 3 / 4);
   scenario.overlap_request_count = random.DrawOneOf({0, 0, 5, 20});
-  scenario.ends_full = false;  // The conversion needs free space.
+  scenario.ends_full &= !scenario.is_exhausted;  // The conversion needs the reserve.
   if (random.DrawFlag(0.7)) AddActions(scenario, 2, {kCreateUpload, kUploadPart, kUploadPart, kCompleteUpload});
 }
 

@@ -154,6 +154,14 @@ struct TestCluster {
     StartDetached(run(std::move(task), result));
   }
 
+  // Each returns the ID of an upload through the first gateway.
+  std::string PrepareUpload() { return client.Run(first.PrepareUpload()); }
+  std::string CompleteUpload() {
+    std::string upload_id = PrepareUpload();
+    EXPECT_EQ(client.Run(first.Complete(upload_id)), kOk);
+    return upload_id;
+  }
+
   std::vector<std::string> GetKeys(std::string_view prefix) const {
     std::vector<std::string> keys;
     for (const auto& item : client.objects) {
