@@ -25,6 +25,7 @@ The planted bugs `s3_late_part_keeps_its_data` and `s3_abort_deletes_attempts` a
 
 **What remains.** The parts of objects in a lost group stay until their bucket is deleted: the disk may return, and they are then the only copy. Parts that release 0.3.0 has leaked lack the metadata, and stay too.
 The simulator's upgrade seeds now end on full disks too, but not on those without a reserve, which refuse the conversion of an open upload.
+Seed 2880 then showed that the unused parts of an old object waited for the space that its new records need; they are now deleted first.
 
 **Cost.** About 30 bytes and one read for each part, one more read for each collected object, and a listing and two writes for each result. The gateways receive each version's record once from the feed. After the upgrade the new rules scan each group's records once.
 

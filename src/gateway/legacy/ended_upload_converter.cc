@@ -39,6 +39,8 @@ Task<> DeleteEntries(Storage& storage, std::span<const ObjectInfo> entries,
   co_await RunConcurrently(storage.GetExecutor(), entries.size(), delete_entry);
 }
 
+bool IsPartRecordOrIntent(const std::string& data_id) { return data_id.empty(); }
+
 // Gives `object` its parts' records and a garbage key, unless it has them. Returns false after a conflict.
 Task<bool> AdoptObject(Storage& storage, const EndedUpload& upload, const Object& object) {
   const Manifest manifest = DecodeManifest(object.data);
@@ -48,6 +50,11 @@ Task<bool> AdoptObject(Storage& storage, const EndedUpload& upload, const Object
     records.push_back(MakePartRecord(upload.keys, part));
     used_data_ids.insert(part.data_id);
   }
+  // This needs no free space, unlike the records.
+  const auto is_unused_data = [&](const std::string& data_id) {
+    return !data_id.empty() && !used_data_ids.contains(data_id);
+  };
+  co_await DeleteEntries(storage, upload.entries, is_unused_data);
   if (!object.info.metadata.contains(kGarbageKeyMetadataName)) {
     KASKADE_COVER("s3_conversion_adopts_object");
     Batch batch;
@@ -58,8 +65,7 @@ Task<bool> AdoptObject(Storage& storage, const EndedUpload& upload, const Object
     if (is_adopted) is_adopted = co_await WriteConvertedObject(storage, upload.keys, object, std::move(batch));
     if (!is_adopted) co_return false;
   }
-  const auto is_unused = [&](const std::string& data_id) { return !used_data_ids.contains(data_id); };
-  co_await DeleteEntries(storage, upload.entries, is_unused);
+  co_await DeleteEntries(storage, upload.entries, IsPartRecordOrIntent);
   co_return true;
 }
 
@@ -134,8 +140,6 @@ Task<> ReleaseParts(Storage& storage, const EndedUpload& upload, bool may_be_res
   }
   co_await WriteRecords(storage, records, common);
 }
-
-bool IsPartRecordOrIntent(const std::string& data_id) { return data_id.empty(); }
 
 }  // namespace
 
