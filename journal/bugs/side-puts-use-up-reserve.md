@@ -16,4 +16,4 @@ and a pointer without the metadata would make gateways of 0.3.0 serve the object
 
 **Cost.** One more check of the credits for each delete, and lookups of prefetched records only below a quarter of the reserve.
 
-**Tests.** `FullDiskTest`.
+**Tests.** `FullDiskTest`. `tests/s3/test_undeletes_on_full_disks.py` is expected to fail.
