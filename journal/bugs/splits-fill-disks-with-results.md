@@ -14,3 +14,7 @@ Both children also get the group-local records, and 6 MB of those on full disks 
 **Cost.** A split of nearly full disks waits up to about 2 minutes after a burst of writes. A few bytes for each group in a report.
 
 **Test.** `tests/promises/test_splits_after_write_burst.py`, and `SplitSpaceTest`.
+
+**The check of the results was replaced.** It refused `split --force` on full disks for 2 minutes after the writes that had filled them, which two long tests showed, and it could not see a stopped node. Each node now trims the results before a fork,
+to its leaves' share of 1/8 of its free space: at least 256 KiB, and at most 320 MiB, which also bounds the memory after consecutive splits. The monitors check only the group-local records.
+Its cost: a retry that is older than the kept results gives code 5. A full node with 96 leaves keeps 68 for each. `ForkTest.FullNodeKeepsOnlyTheResultsThatFit` shows the trim.

@@ -14,7 +14,6 @@ constexpr Duration kStepInterval = 10ms;
 constexpr size_t kSeekCost = 16;  // In keys.
 
 constexpr Duration kIdleInterval = 500ms;
-constexpr uint64_t kResultBytes = 40;
 constexpr uint64_t kRecordOverheadBytes = 100;  // In the journal and the index.
 constexpr uint64_t kIndexedKeyCount = 3;        // The index has each key this often.
 
@@ -61,10 +60,7 @@ void StorageReporter::SendReport(const std::vector<PeerId>& monitors) const {
     if (data_service_.FindAppliedIndex(group)) report.groups.push_back(count.usage);
   }
   if (map_.HasVersion(ClusterVersion::kServersAfter030)) {
-    for (GroupUsage& usage : report.groups) {
-      usage.fork_bytes =
-          kResultBytes * data_service_.CountResults(usage.group) + counts_.at(usage.group).group_local_bytes;
-    }
+    for (GroupUsage& usage : report.groups) usage.fork_bytes = uint64_t{counts_.at(usage.group).group_local_bytes};
     report.garbage_bytes = store_.GetStatistics().garbage_bytes;
   }
   for (const PeerId monitor : monitors) {

@@ -70,7 +70,7 @@ struct GroupUsage {
   uint64_t object_count = 0;
   Extension<uint64_t> tombstone_bytes;     // From cluster version 4: what a copy frees once its disk is short of space.
   uint64_t largest_hash_object_count = 0;  // The most objects with one key hash, which no split separates.
-  Extension<uint64_t> fork_bytes;  // From cluster version 4: the results and group-local records, which a fork copies.
+  Extension<uint64_t> fork_bytes;          // From cluster version 4: the group-local records, which a fork copies.
 
   bool operator==(const GroupUsage&) const = default;
 };

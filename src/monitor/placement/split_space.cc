@@ -11,7 +11,7 @@ constexpr double kMinSpareBytes = 256 << 10;  // The maintenance reserve of a fu
 
 }  // namespace
 
-// Until a child is reported, it has all results of its nearest reported ancestor.
+// Until a child is reported, it has all group-local records of its nearest reported ancestor.
 double SplitSpace::EstimateForkBytes(GroupId group) const {
   const GroupTree tree = map_.groups.GetTree();
   while (reports_.FindUsage(group) == nullptr && !tree.IsRoot(group)) group = tree.GetParent(group);
@@ -33,9 +33,8 @@ Status SplitSpace::ReserveSpace(GroupId group) {
         fork_bytes_[voter.node] + bytes <= std::max(static_cast<double>(status->available_bytes) / 2, kMinSpareBytes))
       continue;
     return MakeError(StatusCode::kNoSpace,
-                     "node {} lacks the space to copy the results of recent writes and the group-local records to the "
-                     "children of group {}; results expire about 2 minutes after the writes",
-                     voter.node, group);
+                     "node {} lacks the space to copy the group-local records to the children of group {}", voter.node,
+                     group);
   }
   for (const Member voter : map_.groups[group].voters) fork_bytes_[voter.node] += bytes;
   return {};

@@ -1,7 +1,6 @@
 #pragma once
 
-// Rule Y1: each child of a split gets a copy of its parent's request results and group-local records, and a fork needs
-// no credit.
+// Rule Y1: each child of a split gets a copy of its parent's group-local records, and a fork needs no credit.
 
 #include <vector>
 

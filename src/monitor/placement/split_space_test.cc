@@ -1,4 +1,4 @@
-// Rule Y1: the request results of the children must fit.
+// Rule Y1: the group-local records of the children must fit.
 
 #include <gtest/gtest.h>
 
@@ -7,9 +7,9 @@
 namespace kaskade {
 namespace {
 
-TEST(SplitSpaceTest, ForcedSplitsEndAtHalfOfTheFreeSpaceUntilTheResultsExpire) {
+TEST(SplitSpaceTest, ForcedSplitsEndAtHalfOfTheFreeSpaceUntilTheRecordsAreDeleted) {
   MonitorTestCluster cluster(3, 3, 1);
-  // The root has 1 MB of results, and no child is reported.
+  // The root has 1 MB of them, and no child is reported.
   cluster.count_group = [](GroupId group) {
     return group == 0 ? std::optional(GroupUsage{.group = 0, .fork_bytes = uint64_t{1'000'000}}) : std::nullopt;
   };

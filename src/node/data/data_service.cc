@@ -247,10 +247,6 @@ class DataServiceImpl final : public DataService, private GroupHost {
     return group != nullptr && group->IsPrimary() ? std::optional(group->replica().log.commit_index()) : std::nullopt;
   }
 
-  size_t CountResults(GroupId group) const override {
-    return groups_.Find(group)->replica().log.results().results().size();
-  }
-
   LogIndex GetPurgeHorizon(GroupId group) const override { return groups_.Find(group)->replica().log.purge_horizon(); }
 
   uint64_t GetQuarantinedCount() const override { return context_.quarantine.GetReportedCount(); }

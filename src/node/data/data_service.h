@@ -39,8 +39,6 @@ class DataService : public Actor, public TakeoverStarter {
   virtual std::vector<GroupHealth> CollectHealth() const = 0;
   // Returns the index of the last applied entry of `group`, if this node leads it.
   virtual std::optional<LogIndex> FindAppliedIndex(GroupId group) const = 0;
-  // Rule D: counts the request results that `group` retains. Requires: this node holds it.
-  virtual size_t CountResults(GroupId group) const = 0;
   // Rule C: the tombstones of `group` follow this index. Requires: this node holds it.
   virtual LogIndex GetPurgeHorizon(GroupId group) const = 0;
   // Returns an upper bound on the age of the commits that a complete copy in CollectHealth lacks.

@@ -73,6 +73,16 @@ TEST(ForkTest, NodeThatMissedSplitsGivesItsLeavesNoMoreResultsThanTwoChildren) {
   }
 }
 
+TEST(ForkTest, FullNodeKeepsOnlyTheResultsThatFit) {
+  constexpr size_t kResultCount = 4000;
+  ScriptedCluster cluster;
+  for (size_t count = 0; count < kResultCount; ++count) Put(cluster, "key", "value");
+  cluster.GetStore(0).SetAvailableBytes(1 << 20);
+  cluster.SplitGroup(0);
+  EXPECT_EQ(cluster.GetStore(0).GetImage().groups.at(1).snapshot.results.size(), (256 << 10) / 40 / 2);
+  EXPECT_GE(cluster.GetStore(1).GetImage().groups.at(1).snapshot.results.size(), kResultCount - 1);
+}
+
 TEST(ForkTest, ReadOfAKeyOfAnotherGroupIsInvalid) {
   ScriptedCluster cluster;
   cluster.SplitGroup(0);

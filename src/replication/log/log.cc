@@ -319,7 +319,15 @@ void GroupLog::ExpireResults() {
 void GroupLog::TrimResultsForFork(size_t leaf_count) {
   ExpireResults();
   const size_t count = std::max(results_.results().size(), context_.options.max_results);
-  TrimResults(0, count * 2 / leaf_count);
+  // A fork needs no credit, so all leaves on this node share a part of its free space. The maintenance reserve of a
+  // full store holds the minimum, and the maximum gives 500 leaves the usual number of results.
+  constexpr size_t kMaxNodeLeafCount = 500;  // Automatic splits end there. Counting would visit every row.
+  constexpr uint64_t kResultBytes = 40;
+  constexpr uint64_t kMinBytes = uint64_t{256} << 10;
+  constexpr uint64_t kMaxBytes = uint64_t{320} << 20;
+  const uint64_t bytes = std::clamp(context_.store.GetStatistics().available_bytes / 8, kMinBytes, kMaxBytes);
+  const size_t node_leaf_count = std::clamp<size_t>(context_.map.groups.GetCount(), 1, kMaxNodeLeafCount);
+  TrimResults(0, std::min(count * 2 / leaf_count, bytes / kResultBytes / node_leaf_count));
 }
 
 void GroupLog::Synchronize() {

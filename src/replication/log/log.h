@@ -102,7 +102,7 @@ class GroupLog {
   // Rule F3: cancels `purge_deferral` once the scans on a store that is short of space may keep half a reserve.
   void LimitDeferredTombstones();
   void ExpireResults();
-  // Rule Y4: drops the oldest results, so that `leaf_count` leaves inherit no more than two children may.
+  // Rule Y4: drops the oldest results, so that `leaf_count` leaves inherit no more than two children, or than fit.
   void TrimResultsForFork(size_t leaf_count);
 
   // Has the store sync what was appended, and updates the durable indexes from the syncs that have completed.

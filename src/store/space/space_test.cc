@@ -455,22 +455,29 @@ TEST_F(SmallDiskTest, StartWithoutFreeBlockMakesRoomForItsCheckpoint) {
   EXPECT_EXIT(RunOnSmallDisk([&] { run_test(true); }), testing::ExitedWithCode(0), "");
 }
 
-// Counts the failures of the store's own writes.
+// Counts the store's own writes that fail, or that take more than the maintenance reserve. The rest of the reserve file
+// is 3/4 of the reserve, which is 1 MiB on a small disk.
 class ObservedFileSystem : public FileSystem {
  public:
+  explicit ObservedFileSystem(std::filesystem::path reserve_path) : reserve_path_(std::move(reserve_path)) {}
+
   Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
     Status status = FileSystem::Write(file, offset, parts);
-    if (!status.ok()) ++failure_count;
+    const bool is_disk_full = GetSpace(file.path().parent_path()).available_bytes < (768 << 10);
+    if (!status.ok() || (is_disk_full && *GetFileSize(reserve_path_) <= (768 << 10))) ++failure_count;
     return status;
   }
 
   std::atomic<uint64_t> failure_count = 0;
+
+ private:
+  std::filesystem::path reserve_path_;
 };
 
 // Large metadata makes the index several times the reserve, so a compaction of all of it needs planned space.
 TEST_F(SmallDiskTest, IndexCompactionNeverFillsDisk) {
   const auto run_test = [&] {
-    const auto file_system = std::make_shared<ObservedFileSystem>();
+    const auto file_system = std::make_shared<ObservedFileSystem>(GetLayout().reserve());
     options_.file_system = file_system;
     options_.checkpoint_records = 100;
     Reopen();
