@@ -7,6 +7,8 @@
 | The first epoch F after the restore registered nodes, which then took writes. Until F's successor, etcd and the witnesses hold F only as a proposal. A restarted monitor adopted the late node's successors of F's base instead, and overwrote F. | A monitor process that the base does not name first certifies an epoch that only names processes. So does an override. Whatever takes effect is in a later epoch, whose proposal has stored F as certified in etcd and on a quorum. |
 | A monitor whose first read of etcd failed adopted the late node's state, and kept it. With other witnesses than F's it could also have confirmed it, and "repaired" etcd. | A state that only an offer has supplied yields to another certified history in etcd. The monitor reads all records before it repairs etcd with such a state. |
 
+An independent model tester then restored etcd alone to an abandoned history, and started it after the monitors, which dropped the state that all witnesses held. A state that most of its witnesses hold no longer yields (`ForkTest.LateStoreReplacesNoStateThatMostWitnessesHold`).
+
 **Rejected.** Adopting no offer before the first read: clients need that map during an outage of etcd. Switching to the history that most witnesses hold: after an override by a minority, that is the abandoned one.
 
 **A neighbour that the new fault found,** in 2 of 6,000 seeds. Such a monitor sent the abandoned map to nodes that had just registered. They then subscribed with a skipped epoch, and never got a map. A monitor now sends a first map

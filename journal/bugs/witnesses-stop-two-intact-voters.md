@@ -6,13 +6,19 @@
 |---|---|---|
 | Three nodes stop, and two start again | A restarted witness was never certain | It keeps its nonce if its file has reached the state that its last reply showed, which it records in tmpfs |
 | One of three nodes is down, and a machine with another node and a monitor reboots | The monitor quorum needs every named process, since any of them could have formed a certain quorum with the two other nodes | The map names the down witness as absent. A quorum that uses it needs half of the monitors, so the running witness and most monitors now meet every other quorum. |
-| A rack of three is evicted, and one more of six nodes fails | The rack limit kept both witnesses of that rack, so four of six had to answer | If no failure would be tolerated, the limit ignores failed racks. One of their witnesses stays where that raises no majority. |
+| A rack of three is evicted, and one more of six nodes fails | The rack limit kept both witnesses of that rack, so four of six had to answer | Outside maintenance, one witness of that rack is dropped, and three of five suffice. |
 
 ## A wrong guess in the first case
 
 The file's state seemed to be enough. But `test_restore_beside_stale_monitor.py` runs a node on another machine, restores its directory, and starts it on the former machine, whose proof then matched. And a restore without any epoch
 in between ended the need for an override, which is what marks displaced writes as `forked`. So a proof also names the inode of the witness file. A snapshot of the block device keeps that: together with the former
 machine's tmpfs it is a machine restored with its memory, which the fault model excludes. Mount IDs would show it, but change with each start in a container.
+
+## A regression in the third case
+
+The first fix ignored failed racks for the limit in clusters of any size. An independent model tester showed that, with 4, 5 or 7 nodes, one rack then held most witnesses, so its failure stopped the map even after the first rack's return.
+The limit now always holds, and a rack and one more node still stop the map there. With six nodes the two cases conflict: five witnesses have a restart quorum of four, which the returned rack and one other cannot form if they lack most named monitors.
+A rack and a node is the likelier fault, so that case is a known issue.
 
 ## Options for the second case
 

@@ -1,8 +1,10 @@
 """Beside a rack that is down, one more fault leaves the witnesses a quorum (rules E1 and E3)."""
 
+import time
+
 import pytest
 
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from promises.faults import apply_faults
 
 
@@ -44,5 +46,24 @@ def test_node_fails_after_the_eviction_of_a_rack(start_cluster, failed_node):
     for node in (2, 5):
         cluster.wait_for_node(node, evicted=True)
     apply_faults(cluster, "kill", failed_node)
+    result = cluster.run("throttle", "2GB", check=False)
+    assert_promise(result.returncode == 0, result)
+
+
+@pytest.mark.long
+@mark_known_issue("five witnesses have a restart quorum of four, and the evicted rack has only one of them")
+def test_evicted_rack_reboots_after_a_second_rack_has_failed(start_cluster):
+    """Each rack has a monitor."""
+    cluster = start_cluster(groups=12, eviction_delay_ms=500)
+    cluster.run("throttle", "1GB")
+    for target in ("monitor:1", "rack:1"):
+        cluster.apply_fault("power-loss", target)
+    for node in (1, 4):
+        cluster.wait_for_node(node, evicted=True)
+    time.sleep(3)  # The map no longer names monitor 1.
+    for target in ("monitor:0", "rack:0"):
+        cluster.apply_fault("power-loss", target)
+    for target in ("monitor:1", "rack:1"):
+        cluster.apply_fault("restart", target)
     result = cluster.run("throttle", "2GB", check=False)
     assert_promise(result.returncode == 0, result)

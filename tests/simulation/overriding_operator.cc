@@ -22,6 +22,13 @@ OverridingOperator::OverridingOperator(Cluster& cluster) : cluster_(cluster) {
 void OverridingOperator::OverridePeriodically() {
   Environment& environment = cluster_.environment;
   is_needed_ |= cluster_.HasExcessWitnessLoss() || cluster_.late_node != kNoNode;
+  // Without witnesses, only an operator tells destroyed disks from those that are not mounted, if no node has its
+  // store.
+  const auto has_store = [this](const NodeProcess& node) {
+    return cluster_.IsIntact(cluster_.GetMap().GetMember(node.GetNodeId()));
+  };
+  is_needed_ |= !cluster_.history.GetState().HasWitnesses() && !cluster_.GetMap().groups.empty() &&
+                std::ranges::none_of(cluster_.nodes, has_store);
   const auto lacks_quorum = [](const MonitorProcess& process) {
     return process.IsRunning() && process.GetMonitor()->GetMapStoreHealth().state == MapStoreState::kNoQuorum;
   };

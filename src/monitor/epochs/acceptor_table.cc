@@ -90,6 +90,14 @@ const MonitorState* AcceptorTable::FindPreferredFork() const {
   return best == &state_ ? nullptr : best;
 }
 
+bool AcceptorTable::IsStateHeldByMajority() const {
+  const size_t holder_count = std::ranges::count_if(state_.witnesses.nodes, [&](const Witness& witness) {
+    const WitnessStatus* status = FindStatus(MakeNodePeer(witness.node));
+    return status != nullptr && status->epoch == state_.map.epoch;
+  });
+  return holder_count >= GetWitnessMajority(state_.witnesses.nodes.size());
+}
+
 bool AcceptorTable::IsOutvoted(Epoch epoch) const {
   const auto has_majority = [this](const MonitorState& state, const MonitorState& rival) {
     return CountExclusiveHolders(state, rival) >= GetWitnessMajority(state.witnesses.nodes.size());

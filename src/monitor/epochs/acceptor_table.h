@@ -48,6 +48,8 @@ class AcceptorTable {
   // Rule E6: whether `epoch` is of a forked state that no majority of its witnesses holds, while a majority of those of
   // the monitor's state holds that.
   bool IsOutvoted(Epoch epoch) const;
+  // Whether a majority of the witnesses of the monitor's state is at its epoch.
+  bool IsStateHeldByMajority() const;
 
  private:
   struct Entry {

@@ -334,6 +334,18 @@ TEST_F(ForkTest, SiteRestartsWhileAWitnessHoldsTheAbandonedEpoch) {
   EXPECT_EQ(cluster_.nodes[2].last_reply->outcome, BootReply::Outcome::kDiverged);
 }
 
+TEST_F(ForkTest, LateStoreReplacesNoStateThatMostWitnessesHold) {
+  cluster_.StartNode(2);
+  cluster_.RunFor(3s);
+  cluster_.store = abandoned_store_;
+  cluster_.fails_reads = true;
+  RestartSite({0, 1, 2});
+  cluster_.fails_reads = false;
+  cluster_.RunFor(5s);
+  EXPECT_EQ(GetRate(), 2);
+  EXPECT_TRUE(SetRate(3));
+}
+
 TEST_F(ForkTest, OverrideContinuesTheHistoryThatMoreWitnessesHold) {
   cluster_.store = abandoned_store_;
   RestartSite({0, 1, 2});

@@ -411,7 +411,7 @@ Status EpochLog::HandleStoredRecords(Epoch known_epoch, const EpochRange& range)
     // continued, also if an offer has arrived before this read.
     const StateRecord& head = records->back();
     AdoptRecords(std::span(*records).first(records->size() - (head.base_epoch == 0 ? 0 : 1)),
-                 /*may_abandon=*/is_state_offered_);
+                 /*may_abandon=*/is_state_offered_ && !acceptors_.IsStateHeldByMajority());
     if (head.base_epoch == state_.map.epoch &&
         (!state_.HasWitnesses() || KASKADE_PLANTED_BUG("extend_uncertified_base"))) {
       ApplySuccessor(head);

@@ -78,27 +78,20 @@ ptrdiff_t CountToleratedFailures(const Selection& selection) {
 
 }  // namespace
 
-std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candidates) {
+std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candidates, bool is_in_maintenance) {
   const LimitedDomain domain = ChooseLimitedDomain(candidates);
   Selection selection = TakeFromDomainsInTurn(candidates, domain);
   if (std::ranges::any_of(selection, &WitnessCandidate::is_failed)) {
-    const auto keep_better = [&](Selection other) {
-      if (other.size() >= kMinWitnessCount && CountToleratedFailures(other) > CountToleratedFailures(selection))
-        selection = std::move(other);
-    };
     Selection healthy = candidates;
     std::erase_if(healthy, [](const WitnessCandidate& candidate) { return candidate.is_failed; });
-    keep_better(TakeFromDomainsInTurn(healthy, domain));
-    if (CountToleratedFailures(selection) <= 0) {
-      Selection unlimited = TakeFromDomainsInTurn(healthy, ChooseLimitedDomain(healthy));
-      // One more witness does not raise the majority of an even number, and lets its rack replace another on its
-      // return.
-      const auto failed = std::ranges::find_if(selection, &WitnessCandidate::is_failed);
-      if (unlimited.size() % 2 == 0 && unlimited.size() < kMaxWitnessCount && failed != selection.end())
-        unlimited.push_back(*failed);
-      keep_better(std::move(unlimited));
+    healthy = TakeFromDomainsInTurn(healthy, domain);
+    if (healthy.size() >= kMinWitnessCount && CountToleratedFailures(healthy) > CountToleratedFailures(selection)) {
+      selection = std::move(healthy);
     }
   }
+  // Five is the only smaller number that keeps the rack limit.
+  if (selection.size() == 6 && CountToleratedFailures(selection) <= 0 && !is_in_maintenance)
+    selection.erase(std::ranges::find_if(selection, &WitnessCandidate::is_failed));
   std::vector<NodeId> nodes(selection.size());
   std::ranges::transform(selection, nodes.begin(), &WitnessCandidate::node);
   std::ranges::sort(nodes);
@@ -187,7 +180,7 @@ std::vector<NodeId> WitnessPolicy::ChooseNodes(const EpochBuilder& builder) cons
   for (const WitnessCandidate& candidate : out_candidates) {
     if (candidates.size() < kMinWitnessCount) candidates.push_back(candidate);
   }
-  std::vector<NodeId> nodes = SelectWitnesses(candidates);
+  std::vector<NodeId> nodes = SelectWitnesses(candidates, base.map.settings.maintenance);
   const size_t running_count =
       std::ranges::count_if(nodes, [&](NodeId node) { return std::ranges::binary_search(running_nodes, node); });
   if (nodes.size() >= kMinWitnessCount && running_count >= GetWitnessMajority(nodes.size())) return nodes;

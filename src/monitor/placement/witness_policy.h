@@ -18,8 +18,9 @@ struct WitnessCandidate {
 
 // Rule E1. Returns up to kMaxWitnessCount of `candidates`, in node order, taken from the racks in turn. With three or
 // more racks, none holds over a third of them, or two of five. It keeps the present witnesses where it can.
-// Failed racks do not count for that limit if it would otherwise leave no majority after one more failure.
-std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candidates);
+// Of six with two failed ones it drops one, so that another may fail, unless `is_in_maintenance` announces their
+// return.
+std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candidates, bool is_in_maintenance = false);
 
 // Names the witnesses and the monitor processes of each epoch, and raises the cluster version with the first witnesses.
 class WitnessPolicy {

@@ -33,15 +33,14 @@ TEST(WitnessSelectionTest, FewerRacksHaveNoLimit) { EXPECT_THAT(Select("aaab"), 
 TEST(WitnessSelectionTest, FailedNodeStaysOnlyIfTheRackLimitNeedsIt) {
   EXPECT_THAT(Select("aabc", {0}), ElementsAre(1, 2, 3));
   EXPECT_THAT(Select("aabbcc", {0}), ElementsAre(1, 2, 3, 4, 5));
-  EXPECT_EQ(Select("aaabbbccc", {0, 1, 2}).size(), 9);
+  EXPECT_THAT(Select("aaabbbccc", {0, 1, 2}), ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8));
   EXPECT_THAT(Select("abcd", {3}), ElementsAre(0, 1, 2));
 }
 
-TEST(WitnessSelectionTest, RackLimitYieldsIfOneMoreFailureWouldEndTheMajority) {
-  EXPECT_THAT(Select("aabbcc", {0, 1}), ElementsAre(0, 2, 3, 4, 5));
-  EXPECT_THAT(Select("aabbcc", {0, 1, 2}), ElementsAre(3, 4, 5));
-  EXPECT_THAT(Select("aabc", {3}), ElementsAre(0, 1, 2));
-  EXPECT_THAT(Select("aaabbbccc", {0, 1, 2, 3}), ElementsAre(4, 5, 6, 7, 8));
+TEST(WitnessSelectionTest, FailedRackLosesAWitnessOnlyWithinTheRackLimit) {
+  EXPECT_THAT(Select("aabbcc", {0, 1}), ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_THAT(Select("aabc", {3}), ElementsAre(0, 2, 3));
+  EXPECT_THAT(Select("aabbc", {2, 3}), ElementsAre(0, 1, 2, 3, 4));
   EXPECT_THAT(Select("abc", {2}), ElementsAre(0, 1, 2));
 }
 
