@@ -28,7 +28,9 @@ namespace {
 namespace fs = std::filesystem;
 
 // Opened at the start of the process. A later open can fail for lack of descriptors, and reads would then seem damaged.
-const int kNullDevice = ::open("/dev/null", O_WRONLY | O_CLOEXEC);
+// That precedes main, so it must not take the number of a closed standard stream.
+const int kNullDevice =
+    ::fcntl(FileDescriptor(::open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
 
 constexpr int kMaxAttemptCount = 3;  // They do not wait, since the node's thread reads too.
 // The kernel evicts only whole folios, and none is larger.
