@@ -56,6 +56,10 @@ MIGRATIONS = [
         change,
         result  -- The fingerprint that the last write has given the key; NULL until it has succeeded.
     );""",
+    # A retry for which `retry_pool` has no thread also gets attempts with a short timeout, in an overflow pool.
+    """ALTER TABLE tasks ADD first_retry_time;
+    ALTER TABLE tasks ADD overflow_due_time;  -- A Unix time; once that has passed, SMALL_DUE_TIME or LARGE_DUE_TIME.
+    CREATE INDEX by_overflow_due_time ON tasks (overflow_due_time, first_retry_time);""",
 ]
 IS_ROW = "bucket_id = :bucket_id AND key = :key"
 IS_OF_OTHER_BUCKET = "bucket_id != :bucket_id AND key = :key"
@@ -67,6 +71,7 @@ HEADERS_METADATA_NAME = "mirrored-headers"  # Carries them through boto3, which 
 CHANGE_HEADER_NAME = "x-kaskade-change"
 ABSENT_FINGERPRINT = "absent"
 MULTIPART_THRESHOLD = 8 << 20
+IS_LARGE_TASK = f"kind = 'check' OR kind = 'put' AND json_extract(change, '$.size') >= {MULTIPART_THRESHOLD}"
 BATCH_SIZE = 1000
 RETRY_INTERVAL_S = 10
 # A signature is valid for 15 minutes, the clocks may differ by as much, and the request then has its timeout.
@@ -79,16 +84,31 @@ Change = dict[str, Any]
 
 @dataclass
 class Pool:
-    """Runs the tasks whose `due_time` is in a range."""
+    """Runs the tasks whose `due_time` is in a range, oldest first."""
 
     min_due_time: float
     max_due_time: float
     thread_count: int
     source: Any
     target: Any
+    multipart_target: Any
 
     def __post_init__(self) -> None:
         self.executor = ThreadPoolExecutor(self.thread_count)
+
+    def get_query(self) -> str:
+        return "SELECT * FROM tasks WHERE due_time BETWEEN ? AND ? ORDER BY due_time LIMIT ?"
+
+
+@dataclass
+class OverflowPool(Pool):
+    """Runs the retries with its `overflow_due_time`, newest first, so that earlier failures delay no later one."""
+
+    overflow_due_time: int
+
+    def get_query(self) -> str:
+        return ("SELECT * FROM tasks INDEXED BY by_overflow_due_time WHERE due_time BETWEEN ? AND ?"
+                f" AND overflow_due_time = {self.overflow_due_time} ORDER BY first_retry_time DESC LIMIT ?")
 
 
 @dataclass
@@ -198,19 +218,17 @@ class Mirror:
     def __init__(self, arguments: argparse.Namespace) -> None:
         source, target = ([getattr(arguments, f"{site}_{name}") for name in ("profile", "endpoint")]
                           for site in ("source", "target"))
-        # First attempts time out early, so that objects of unavailable groups soon leave their threads to the others.
-        # boto3 repeats no put or delete, since that would hide a write with an unknown outcome.
-        first_clients = create_client(*source, 3, 1), create_client(*target, 3, 1)
-        self.retry_pool = Pool(RETRY_DUE_TIME, float("inf"), 16, create_client(*source), create_client(*target, 60, 1))
-        self.pools = [Pool(SMALL_DUE_TIME, SMALL_DUE_TIME, 64, *first_clients),
-                      Pool(LARGE_DUE_TIME, CHECK_DUE_TIME, 8, *first_clients), self.retry_pool]
-        self.multipart_target = create_client(*target)  # An upload completes once, however often that is requested.
         self.completed_etags: dict[str, str] = {}  # By key; `upload_fileobj` returns nothing.
-        events = self.multipart_target.meta.events
-        events.register("before-parameter-build.s3.CompleteMultipartUpload",
-                        lambda params, context, **_: context.update(key=params["Key"]))
-        events.register("after-call.s3.CompleteMultipartUpload",
-                        lambda parsed, context, **_: self.completed_etags.update({context["key"]: parsed.get("ETag")}))
+        # Only `retry_pool` has a long timeout, so objects of unavailable groups soon leave all other threads.
+        # boto3 repeats no put or delete, since that would hide a write with an unknown outcome.
+        clients = create_client(*source, 3, 1), create_client(*target, 3, 1), self.create_multipart_client(target, 3)
+        retry_range = RETRY_DUE_TIME, float("inf")
+        self.retry_pool = Pool(*retry_range, 16, create_client(*source), create_client(*target, 60, 1),
+                               self.create_multipart_client(target, 60))
+        self.pools = [Pool(SMALL_DUE_TIME, SMALL_DUE_TIME, 64, *clients),
+                      Pool(LARGE_DUE_TIME, CHECK_DUE_TIME, 8, *clients), self.retry_pool,
+                      OverflowPool(*retry_range, 32, *clients, SMALL_DUE_TIME),
+                      OverflowPool(*retry_range, 8, *clients, LARGE_DUE_TIME)]
         self.target_bucket = arguments.target_bucket
         self.cursor_path = arguments.state_directory / "cursor"
         self.attempts: dict[str, Attempt] = {}  # By key.
@@ -223,6 +241,16 @@ class Mirror:
         for version in range(self.execute("PRAGMA user_version")[0][0], len(MIGRATIONS)):
             self.database.executescript(f"BEGIN; {MIGRATIONS[version]} PRAGMA user_version = {version + 1}; COMMIT;")
         self.expedite_retries()
+
+    def create_multipart_client(self, site: list[str], timeout_s: int) -> Any:
+        """It repeats requests, since an upload completes once, however often that is requested."""
+        client = create_client(site[0], site[1], timeout_s)
+        events = client.meta.events
+        events.register("before-parameter-build.s3.CompleteMultipartUpload",
+                        lambda params, context, **_: context.update(key=params["Key"]))
+        events.register("after-call.s3.CompleteMultipartUpload",
+                        lambda parsed, context, **_: self.completed_etags.update({context["key"]: parsed.get("ETag")}))
+        return client
 
     def execute(self, statement: str, parameters: Any = (), commits: bool = False) -> list[sqlite3.Row]:
         rows = self.database.execute(statement, parameters).fetchall()
@@ -242,16 +270,21 @@ class Mirror:
         print(f"{text}: {json.dumps(key)}", file=file, flush=True)
 
     def expedite_retries(self) -> None:
-        self.execute(f"UPDATE tasks SET due_time = {RETRY_DUE_TIME} WHERE due_time > {RETRY_DUE_TIME}")
+        self.execute(f"UPDATE tasks SET due_time = {RETRY_DUE_TIME}, overflow_due_time = {RETRY_DUE_TIME}"
+                     f" WHERE due_time >= {RETRY_DUE_TIME}")
 
     def outdate_attempt(self, key: str) -> None:
         if key in self.attempts:
             self.attempts[key].has_later_line = True
 
     def add_task(self, kind: str, change: Change, due_time: float | None = None) -> None:
-        due_time = due_time or get_first_due_time(kind, change)
-        self.execute("REPLACE INTO tasks VALUES (?, ?, ?, ?, ?)",
-                     (kind, change["bucket_id"], change["key"], json.dumps(change), due_time))
+        values = change | {"kind": kind, "text": json.dumps(change), "has_attempt": change["key"] in self.attempts,
+                           "due_time": due_time or get_first_due_time(kind, change), "retry_time": due_time}
+        # `rowid` orders the tasks of one `due_time`. A waiting task passes it on, or a hot key would starve.
+        rowid = f"(SELECT rowid FROM tasks WHERE {IS_ROW} AND due_time = :due_time AND NOT :has_attempt)"
+        self.execute("REPLACE INTO tasks (rowid, kind, bucket_id, key, change, due_time, first_retry_time,"
+                     f" overflow_due_time) VALUES ({rowid}, :kind, :bucket_id, :key, :text, :due_time, :retry_time,"
+                     " :retry_time)", values)
         if kind != "verify":
             self.outdate_attempt(change["key"])
 
@@ -341,16 +374,19 @@ class Mirror:
                     self.execute("INSERT INTO loss_scans VALUES (?, ?)", rest)
         if losses:  # The parts of an object are in any group, and a record may have survived without its bytes.
             fields = "json_object('bucket', bucket, 'bucket_id', bucket_id, 'key', key, 'hash', hash, 'etag', etag)"
-            self.execute(f"INSERT OR IGNORE INTO tasks SELECT 'check', bucket_id, key, {fields}, {CHECK_DUE_TIME}"
+            self.execute("INSERT OR IGNORE INTO tasks (kind, bucket_id, key, change, due_time)"
+                         f" SELECT 'check', bucket_id, key, {fields}, {CHECK_DUE_TIME}"
                          f" FROM objects WHERE state = {CURRENT} AND ({IS_IN_RANGE} OR etag = '' OR etag LIKE '%-%')",
                          scan)
 
     def start_attempts(self) -> None:
+        now = time.time()
+        self.execute(f"UPDATE tasks SET overflow_due_time = IIF({IS_LARGE_TASK}, {LARGE_DUE_TIME}, {SMALL_DUE_TIME})"
+                     f" WHERE overflow_due_time BETWEEN {RETRY_DUE_TIME} AND ?", (now,))
         for pool in self.pools:
             free_count = pool.thread_count - sum(attempt.pool is pool for attempt in self.attempts.values())
-            bounds = (pool.min_due_time, min(pool.max_due_time, self.input_end_time or time.time()))
-            tasks = self.execute("SELECT * FROM tasks WHERE due_time BETWEEN ? AND ? ORDER BY due_time LIMIT ?",
-                                 (*bounds, free_count and free_count + len(self.attempts)))
+            bounds = (pool.min_due_time, min(pool.max_due_time, self.input_end_time or now))
+            tasks = self.execute(pool.get_query(), (*bounds, free_count and free_count + len(self.attempts)))
             for task in tasks:
                 if free_count != 0 and task["key"] not in self.attempts:
                     free_count -= 1
@@ -375,6 +411,9 @@ class Mirror:
                    "verify": self.verify_write}
         is_task = f"{IS_ROW} AND kind = '{task['kind']}'"
         try:
+            if isinstance(attempt.pool, OverflowPool) and task["kind"] in ("put", "delete"):
+                with self.release_lock():  # Spares an unavailable key a further write with an unknown outcome.
+                    has_object(attempt.pool.target, self.target_bucket, task["key"])
             actions[task["kind"]](attempt)
             if not attempt.has_later_line:
                 self.execute(f"DELETE FROM tasks WHERE {is_task}", attempt.change)
@@ -389,13 +428,19 @@ class Mirror:
             awaits_line = is_denial(error) and not has_input_ended and task["due_time"] <= RETRY_DUE_TIME
             if is_denial(error) and attempt.has_later_line:
                 return
-            if attempt.pool is not self.retry_pool and not awaits_line:
+            if isinstance(attempt.pool, OverflowPool) and not awaits_line:
+                due_time = task["due_time"]  # Keeps its position in the queue of `retry_pool`.
+            elif attempt.pool is not self.retry_pool and not awaits_line:
                 due_time = min(time.time(), self.input_end_time or float("inf"))
             elif not awaits_line:
                 self.report_key(f"a {task['kind']} failed and will be retried, {error!r}", task["key"], sys.stderr)
                 if has_input_ended:
                     self.failed_keys.add(task["key"])
-            self.execute(f"UPDATE tasks SET due_time = {due_time} WHERE {is_task}", attempt.change)
+            now = time.time()
+            first_retry_time = task["first_retry_time"] or now
+            overflow_due_time = max(due_time, now + max((now - first_retry_time) / 2, 1))  # Exponential backoff.
+            self.execute(f"UPDATE tasks SET due_time = {due_time}, first_retry_time = {first_retry_time},"
+                         f" overflow_due_time = {overflow_due_time} WHERE {is_task}", attempt.change)
 
     def open_object(self, attempt: Attempt, **options: Any) -> dict[str, Any]:
         with self.release_lock():
@@ -449,20 +494,20 @@ class Mirror:
                          f" {CURRENT}, NULL, :time, NULL)", values)
             self.begin_write(change)
             with self.release_lock():
-                fingerprint = self.upload_object(attempt.pool.target, change["key"], response, body)
+                fingerprint = self.upload_object(attempt.pool, change["key"], response, body)
         self.end_write(change, fingerprint)
         self.execute(f"UPDATE objects SET etag = :etag WHERE {IS_ROW}", values)
         self.execute(f"DELETE FROM objects WHERE {IS_OF_OTHER_BUCKET} AND state IN ({OBSOLETE}, {KEPT})", change)
 
-    def upload_object(self, target: Any, key: str, response: dict[str, Any], body: Any) -> str:
+    def upload_object(self, pool: Pool, key: str, response: dict[str, Any], body: Any) -> str:
         """Returns the fingerprint of the copy."""
         headers = get_copied_headers(response)
         options = {"Metadata": {HEADERS_METADATA_NAME: json.dumps(headers).encode().hex()}}
         if response["ContentLength"] < MULTIPART_THRESHOLD:
-            result = target.put_object(Bucket=self.target_bucket, Key=key, Body=body.read(), **options)
+            result = pool.target.put_object(Bucket=self.target_bucket, Key=key, Body=body.read(), **options)
             return format_fingerprint(result["ETag"], headers)
-        has_object(target, self.target_bucket, key)  # Fails within the pool's timeout if the key is unavailable.
-        self.multipart_target.upload_fileobj(body, self.target_bucket, key, ExtraArgs=options,
+        has_object(pool.target, self.target_bucket, key)  # No part is uploaded if the key is unavailable.
+        pool.multipart_target.upload_fileobj(body, self.target_bucket, key, ExtraArgs=options,
                                              Config=TransferConfig(multipart_threshold=MULTIPART_THRESHOLD))
         return format_fingerprint(self.completed_etags.pop(key), headers)
 
@@ -544,7 +589,9 @@ class Mirror:
         self.input_end_time = time.time()
         self.expedite_retries()
         self.start_attempts()
-        self.lock.wait_for(lambda: not self.attempts)
+        while self.attempts:
+            self.lock.wait(timeout=1)
+            self.start_attempts()
         self.database.commit()
 
     def save_cursor(self, cursor: str) -> None:

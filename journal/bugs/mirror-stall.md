@@ -8,7 +8,7 @@
 
 **Rejected.** Separate threads for retries alone: first attempts would still hold theirs for 50 s.
 
-**Remaining.** New unavailable objects take 3 s of a thread each, so the others wait if over 21 small or 2.7 large ones arrive in a second. A retry waits for those before it.
+**Remaining.** New unavailable objects take 3 s of a thread each, so the others wait if over 21 small or 2.7 large ones arrive in a second. Later finds: [retries](mirror-retry-queue.md) and [parts](mirror-unavailable-parts.md).
 
 **Cost.** None measured: a first copy of 1,000 objects of 1 KB takes 7.6 to 8.8 s instead of 10.7 to 10.9 s, and one of 12 objects of 20 MiB 3.2 to 3.5 s as before (3 shared cores, 3 alternating runs). Small objects can hold 512 MiB more memory, and a retry of a large one has twice as many threads.
 
