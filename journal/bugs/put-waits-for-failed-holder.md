@@ -16,6 +16,9 @@ Earlier model testers had found that a put fails if new voters [copy its blob](p
 
 `WriteOperation::QueryBlobCopies` and its table of staged sizes are gone. `ExtendDeadlineBehindChunks` and `IsBeingServed` stay: they concern the write's own wait on a slow link. The nodes' copy stays for clients of 0.3.0, and for a holder that the primary cannot reach.
 
+**A second cause.** With that alone the finder's script still failed in 3 of 8 runs. The primary never asked a voter again whose copy had failed, and waited 30 s for a silent second holder. It now asks again while any voter has confirmed the blob
+(`BlobWriteTest.FailedCopyIsRepeatedWhileTheSecondHolderIsSilent`). That costs a request every 40 ms meanwhile.
+
 **Failed attempt.** Sources by the candidate's index collided whenever the holders were reordered, and one copy fell far behind the others. With two sources for three copies, one then kept a source to itself, so the leading copy now waits for the second.
 
 **Cost.** A put from memory whose client reaches only one voter starts its write up to 0.8 s later. A streamed put keeps its last chunk until its write ends. The copy has one step in flight, and reaches about 55% of a link of 30 Mbit/s. [blob-leases.md](../blob-leases.md#cost) has the times of plain puts.

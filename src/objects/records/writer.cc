@@ -66,6 +66,7 @@ void Writer::HandleBlobReply(const BlobReply& reply) {
   BlobWrite& write = found->second;
   if (reply.held) {
     write.holders[reply.header.sender] = replica_.now();
+    write.failed_members.erase(reply.header.sender);
   } else if (write.failed_members.insert(reply.header.sender).second) {
     write.next_request_time = replica_.now();
   }
@@ -323,7 +324,8 @@ void Writer::SendBlobRequests(BlobWrite& write) {
     if (std::erase_if(members, is_unfinished) != 0) delay /= kFirstBlobRoundDivisor;
   }
   for (const Member member : members) {
-    if (write.holders.contains(member) || write.failed_members.contains(member)) continue;
+    // A member whose copy has failed tries again while a source is known. The only other holder may stay silent.
+    if (write.holders.contains(member) || (write.failed_members.contains(member) && write.holders.empty())) continue;
     BlobRequest request{replica_.MakeHeader(replica_.GetIncarnation(member), /*with_row=*/true),
                         write.blob,
                         write.digest,

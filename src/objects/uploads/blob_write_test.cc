@@ -44,6 +44,19 @@ TEST(BlobWriteTest, CopyLeavesAHolderBehindACutLink) {
   EXPECT_TRUE(AwaitAcknowledgement(cluster, 4 * GroupOptions().suspicion_delay));
 }
 
+TEST(BlobWriteTest, FailedCopyIsRepeatedWhileTheSecondHolderIsSilent) {
+  ScriptedCluster cluster;
+  const WriteRequest request = MakeBlobPut(cluster, {1, 2});
+  StageBlob(cluster, request, {1, 2});
+  cluster.SetFilter([](NodeId sender, NodeId, const Message& message) {
+    return sender == 2 || std::holds_alternative<PayloadReply>(message);
+  });
+  cluster.SendRequest(0, request);
+  ASSERT_FALSE(cluster.AwaitReply<WriteReply>(5s));
+  cluster.SetFilter([](NodeId sender, NodeId, const Message&) { return sender == 2; });
+  EXPECT_TRUE(AwaitAcknowledgement(cluster, 5s));
+}
+
 TEST(BlobWriteTest, HolderThatCrashesAfterConfirmingDoesNotApplyAnOldReleaseAgain) {
   ScriptedCluster cluster({.max_results = 1, .min_result_retention = {}});
   cluster.Crash(2);
