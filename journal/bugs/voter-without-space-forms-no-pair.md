@@ -25,6 +25,9 @@ An evicted voter now keeps its vote beside such a voter. The price: if the small
 
 A model developer's simulator run also found an older gap, in 1 of 24,000 seeds: a primary whose backfill had ended, but not durably, let the only other whole copy purge. It now waits for that sync.
 
+The long test `test_released_blob_of_own_tail.py` showed that the step dropped the voter's unapplied entries, although the versions that replace them may be skipped. After the loss of both other disks such a key was absent instead of older.
+The voter now first applies those that the source's history contains. That test had failed since eviction began, since its voter evicted the filler and then had space. It now keeps that voter alone in its rack, where it evicts nothing.
+
 **What remains.** The permit is in memory. If both other nodes stop, one does not return, and the small one has been behind for under 30 s or has missed later puts, the group waits for the third node, as it would beside a dead one.
 The same holds while the group has a learner, until that is promoted. After the failure the group takes no puts, since those need two voters with space.
 

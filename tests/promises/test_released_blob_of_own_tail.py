@@ -14,16 +14,17 @@ from promises.faults import apply_faults, send_signal
 from promises.markers import requires_rounds
 from promises.stores import CAPACITY_BYTES, read_segments
 from promises.test_salvaged_duplicate_indexes import move_primary
-from promises.test_salvaged_journal_gap import HOLDER, OTHERS
 from promises.test_truncated_entries_limits import read_value
 
 BLOB_EXPIRY_S = 300
+# HOLDER is alone in its rack, so it evicts no payload, and stays full.
+HOLDER, OTHERS = 1, (0, 2)
 
 
 @requires_rounds
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_declare_lost_keeps_an_acknowledged_blob_of_a_full_voter(start_cluster, is_replaced):
-    cluster = start_cluster(nodes=3, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
+    cluster = start_cluster(nodes=3, racks=2, groups=1, primary=HOLDER, capacity_bytes=CAPACITY_BYTES)
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
     cluster.put_object("filler", bytes(33_000_000))

@@ -331,6 +331,10 @@ void CatchUp::StartRebuild() {
 void CatchUp::Finish(GroupSnapshot snapshot) {
   GroupLog& log = replica_.log;
   const bool was_rebuilding = IsRebuilding(log);
+  // The versions that replace these entries may be skipped, so rule X could still need their payloads.
+  while (has_skipped_records() && log.commit_index() < std::min(log.last().index, installer_.last_skipped().index) &&
+         FindRequestInHistory(snapshot, log.GetPosition(log.commit_index() + 1)) == RequestPresence::kPresent)
+    log.CommitThrough(log.commit_index() + 1);
   if (!was_rebuilding && log.Matches(snapshot.applied)) {
     log.CommitThrough(snapshot.applied.index);
   } else if (!SecureTail(replica_, snapshot)) {
