@@ -11,8 +11,9 @@
 ## A wrong guess in the first case
 
 The file's state seemed to be enough. But `test_restore_beside_stale_monitor.py` runs a node on another machine, restores its directory, and starts it on the former machine, whose proof then matched. And a restore without any epoch
-in between ended the need for an override, which is what marks displaced writes as `forked`. So a proof also names the inode of the witness file. A snapshot of the block device keeps that: together with the former
-machine's tmpfs it is a machine restored with its memory, which the fault model excludes. Mount IDs would show it, but change with each start in a container.
+in between ended the need for an override, which is what marks displaced writes as `forked`. So a proof first also named the inode of the witness file. A restore in place or a snapshot of the block device keeps that, and the fault model got an exception for it.
+A model review of that exception then got a stale read on real processes (`test_restore_on_former_machine.py`). The proof now names the change times of both files, which no restore of files can keep, and the inode of the
+file system's directory in sysfs, which is new after each mount. Mount IDs would also change with each start in a container. The exception is gone. The cost: no proof on other file systems, or after a kill between a write and its reply.
 
 ## A regression in the third case
 

@@ -82,10 +82,8 @@ class NodeProcess final : private Actor {
     }
     options_.node.monitor_count = static_cast<uint32_t>(config_.monitors.size());
     options_.node.seed = GenerateRandomInteger();
-    witness_.emplace(
-        GenerateRandomInteger(), *witness_file_,
-        witness_proof_file_.emplace(GetProofFilePath(), std::filesystem::path(options_.data_directory) / "witness-0"),
-        *transport_);
+    witness_.emplace(GenerateRandomInteger(), *witness_file_,
+                     witness_proof_file_.emplace(GetProofFilePath(), options_.data_directory), *transport_);
     starting_node_.emplace(options_.node, loop_->GetClock(), *witness_, *transport_);
     transport_->Attach(*this);
     loop_->PostBlocking([this] { OpenStore(); });
@@ -290,12 +288,12 @@ class NodeProcess final : private Actor {
   std::unique_ptr<EventLoop> loop_;
   std::shared_ptr<FaultSwitches> fault_switches_;
   std::optional<ModeledDevice> device_;
+  std::optional<WitnessProofFile> witness_proof_file_;
   std::unique_ptr<WitnessFile> witness_file_;
   std::unique_ptr<DiskStore> store_;
   std::optional<ProofFile> proof_file_;
   std::unique_ptr<NodeMetrics> metrics_;  // Null without a metrics address.
   std::unique_ptr<Transport> transport_;
-  std::optional<WitnessProofFile> witness_proof_file_;
   std::optional<WitnessService> witness_;
   std::optional<StartingNode> starting_node_;
   std::unique_ptr<Node> node_;

@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -20,6 +21,23 @@
 
 namespace kaskade {
 namespace {
+
+// Returns a number that changes whenever the file system of `directory` is mounted anew, as after a move of its disk or
+// a restore of its block device. A mount ID would also change with each container. Other file systems have no such
+// number.
+std::optional<ino_t> FindSuperblockId(const std::filesystem::path& directory) {
+  struct statfs file_system{};
+  struct stat attributes{};
+  if (::statfs(directory.c_str(), &file_system) != 0 || ::stat(directory.c_str(), &attributes) != 0)
+    return std::nullopt;
+  if (file_system.f_type == TMPFS_MAGIC) return attributes.st_dev;
+  std::error_code error;
+  const std::filesystem::path device = std::filesystem::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", major(attributes.st_dev), minor(attributes.st_dev)), error);
+  const std::filesystem::path parent = file_system.f_type == XFS_SUPER_MAGIC ? "/sys/fs/xfs" : "/sys/fs/ext4";
+  if (error || ::stat((parent / device.filename()).c_str(), &attributes) != 0) return std::nullopt;
+  return attributes.st_ino;
+}
 
 constexpr size_t kMaxFileSize = size_t{16} << 20;
 
@@ -114,13 +132,25 @@ Status ProofFile::ReplaceMappedFile(const DiskProof& proof) {
   return {};
 }
 
-bool WitnessProofFile::ResolvePrefix() {
-  if (!prefix_.empty()) return true;
-  const Result<std::string> boot_id = ReadKernelBootId();
-  struct stat attributes{};
-  if (!boot_id.ok() || ::stat(witness_path_.c_str(), &attributes) != 0) return false;
-  prefix_ = fmt::format("{}{}\n", *boot_id, attributes.st_ino);
-  return true;
+WitnessProofFile::~WitnessProofFile() {
+  if (last_proof_) WitnessProofFile::SaveProof(*last_proof_);
+}
+
+std::optional<std::string> WitnessProofFile::DescribeFiles() {
+  if (mount_identity_.empty()) {
+    const Result<std::string> boot_id = ReadKernelBootId();
+    const std::optional<ino_t> mount_id = FindSuperblockId(data_directory_);
+    if (!boot_id.ok() || !mount_id) return std::nullopt;
+    mount_identity_ = fmt::format("{}{}\n", *boot_id, *mount_id);
+  }
+  std::string text = mount_identity_;
+  for (const char* name : {"witness-0", "witness-1"}) {
+    struct stat attributes{};  // One of them is absent at first.
+    if (::stat((data_directory_ / name).c_str(), &attributes) != 0 && errno != ENOENT) return std::nullopt;
+    text +=
+        fmt::format("{:016x}{:016x}{:08x}", attributes.st_ino, attributes.st_ctim.tv_sec, attributes.st_ctim.tv_nsec);
+  }
+  return text;
 }
 
 // A proof counts only once it is unlinked, since a file that this process cannot update would become outdated.
@@ -128,17 +158,21 @@ std::optional<WitnessProof> WitnessProofFile::TakeProof() {
   const std::optional<std::string> bytes = ReadOwnedFile(path_);
   const bool is_removed = ::unlink(path_.c_str()) == 0;
   file_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!bytes || !is_removed || !ResolvePrefix()) return std::nullopt;
-  if (bytes->size() != prefix_.size() + sizeof(WitnessProof) || !bytes->starts_with(prefix_)) return std::nullopt;
+  const std::optional<std::string> prefix = DescribeFiles();
+  if (!bytes || !is_removed || !prefix) return std::nullopt;
+  if (bytes->size() != prefix->size() + sizeof(WitnessProof) || !bytes->starts_with(*prefix)) return std::nullopt;
   WitnessProof proof;
-  std::memcpy(&proof, bytes->data() + prefix_.size(), sizeof(proof));
+  std::memcpy(&proof, bytes->data() + prefix->size(), sizeof(proof));
   return proof;
 }
 
 // The contents have a fixed size within one page, so a signal cannot tear the write.
 void WitnessProofFile::SaveProof(const WitnessProof& proof) {
-  if (!file_.is_open() || !ResolvePrefix()) return;
-  const std::string bytes = prefix_ + std::string(reinterpret_cast<const char*>(&proof), sizeof(proof));
+  if (!file_.is_open()) return;
+  last_proof_ = proof;
+  // Without a description this overwrites the start of the previous proof, which voids it.
+  const std::string bytes =
+      DescribeFiles().value_or("") + std::string(reinterpret_cast<const char*>(&proof), sizeof(proof));
   if (::pwrite(file_.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes)) return;
   spdlog::warn("{}", MakeErrnoError("cannot write proof file {}", path_.string()).message());
   ::unlink(path_.c_str());

@@ -44,23 +44,30 @@ class ProofFile final : public ProofMemory {
 };
 
 // Keeps a WitnessProof in the file `proof_path`.witness, which stays after a graceful stop. It counts under the same
-// conditions of boot and owner, and only beside the same inode of the witness file: a copy shows that the operator has
-// restored the directory, even if no epoch has changed since. Without a proof the witness takes a new nonce.
+// conditions of boot and owner, and only while the witness files in `data_directory` are unchanged, and their file
+// system has stayed mounted. Otherwise the disk may have served another machine, and have been restored since. Without
+// a proof the witness takes a new nonce.
 class WitnessProofFile final : public WitnessProofMemory {
  public:
-  WitnessProofFile(const std::filesystem::path& proof_path, std::filesystem::path witness_path)
-      : path_(proof_path.string() + ".witness"), witness_path_(std::move(witness_path)) {}
+  WitnessProofFile(const std::filesystem::path& proof_path, std::filesystem::path data_directory)
+      : path_(proof_path.string() + ".witness"), data_directory_(std::move(data_directory)) {}
+
+  WitnessProofFile(const WitnessProofFile&) = delete;
+  WitnessProofFile& operator=(const WitnessProofFile&) = delete;
+  // Saves the last proof again, for the writes that got no reply. Destroy the WitnessFile first.
+  ~WitnessProofFile() override;
 
   std::optional<WitnessProof> TakeProof() override;
   void SaveProof(const WitnessProof& proof) override;
 
  private:
-  // Sets `prefix_` if it is empty. Returns false while the witness has not created its file.
-  bool ResolvePrefix();
+  // Returns a text of a fixed size that changes with each boot, mount and write, or nothing if that cannot be shown.
+  std::optional<std::string> DescribeFiles();
 
   const std::filesystem::path path_;
-  const std::filesystem::path witness_path_;
-  std::string prefix_;   // The kernel's boot ID, and the inode number of `witness_path_`.
+  const std::filesystem::path data_directory_;
+  std::string mount_identity_;  // With the kernel's boot ID. Empty until it is known.
+  std::optional<WitnessProof> last_proof_;
   FileDescriptor file_;  // Created by TakeProof, so that no other process writes it.
 };
 

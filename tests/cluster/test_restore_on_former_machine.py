@@ -1,0 +1,27 @@
+"""P1, P2: etcd and a disk are restored, and that disk's node returns to a machine that has not rebooted."""
+
+import pytest
+
+from cluster import restores
+from cluster.test_partial_partitions import PartitionedDeployment
+from cluster.test_restore_beside_stale_monitor import (
+    assert_older_copies_wait_for_the_holder,
+    restore_to_the_epoch_of_the_cut,
+)
+
+
+@pytest.mark.parametrize("other_monitors", ["replaced", "restored"])
+def test_restore_in_place_voids_the_witness_proof(network, monkeypatch, other_monitors):
+    restore_by_copy = restores.restore_store
+
+    def restore_in_place(deployment, node):
+        path, link = deployment.directory / f"data-{node}/witness-0", deployment.directory / "witness-link"
+        link.hardlink_to(path)
+        restore_by_copy(deployment, node)
+        link.write_bytes(path.read_bytes())
+        link.rename(path)
+
+    monkeypatch.setattr(restores, "restore_store", restore_in_place)
+    with PartitionedDeployment() as deployment:
+        restore_to_the_epoch_of_the_cut(deployment, network, other_monitors)
+        assert_older_copies_wait_for_the_holder(deployment)
