@@ -9,7 +9,9 @@ RULES = [{"ID": "previews", "Status": "Enabled", "Filter": {"Prefix": "previews/
 def put_rules(endpoint, header_value):
     s3 = endpoint.create_client()
     if header_value:
-        s3.meta.events.register("before-sign.s3", lambda request, **_: request.headers.add_header(HEADER_NAME, header_value))
+        s3.meta.events.register(
+            "before-sign.s3", lambda request, **_: request.headers.add_header(HEADER_NAME, header_value)
+        )
     return s3.put_bucket_lifecycle_configuration(Bucket="clips", LifecycleConfiguration={"Rules": RULES})
 
 

@@ -5,6 +5,7 @@ import os
 import pytest
 
 from cluster.harness import wait_until
+from cluster.known_issues import assert_promise, mark_known_issue, parametrize_trigger
 from s3.endpoint import MIB, Endpoint, format_public_policy, get_outcome, list_part_data, run_gateway
 from s3.recovery import enable_versioning, put_parts
 from s3.test_lifecycle import list_keys
@@ -33,14 +34,16 @@ def wait_for_space(s3):
     wait_until(lambda: get_outcome(s3.put_object, Bucket="logs", Key="new", Body=bytes(6 * MIB)) == "OK", "a put")
 
 
-def test_rule_that_would_free_space_gives_no_internal_error(start_cluster):
+@parametrize_trigger(mark_known_issue("the last chunk of a blob takes the whole reserve", is_certain=False))
+def test_rule_is_stored_after_blobs_have_filled_small_disks(start_cluster, has_trigger):
     _, s3 = start_small_cluster(start_cluster)
-    for size in (MIB, 100):
+    for size in (MIB, 100) if has_trigger else ():
         fill_bucket(s3, size)
     outcome = get_outcome(
         s3.put_bucket_lifecycle_configuration, Bucket="logs", LifecycleConfiguration={"Rules": [RULE]}
     )
     assert outcome in ("OK", "InsufficientStorage")
+    assert_promise(outcome == "OK", outcome)
 
 
 def test_rules_and_policies_are_stored_in_the_reserve(start_cluster):

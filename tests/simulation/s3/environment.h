@@ -42,8 +42,10 @@ class Environment : public EventQueue {
   Random random;
   const Scenario scenario;
   bool are_faults_active = false;
-  bool has_refused_puts = false;  // Disks have been full under load, which suspends the reader grace period.
-  std::string failure;            // The first one.
+  size_t early_collection_count = 0;  // Of those that are running.
+  // When the last one ended that a shortage of space entitled to ignore the reader grace period.
+  TimePoint early_collection_end = TimePoint::min();
+  std::string failure;  // The first one.
 
  private:
   Task<> RecordFailure(Task<> task) {

@@ -109,13 +109,29 @@ Task<> GatewayProcess::RunSweep() {
       if (index == 0) co_await sweeper_.RunPassIfDue();
       if (index == 1) co_await conversion_.RunIfDue();
       for (bool has_backlog = index == 2; has_backlog && !has_crashed_;) has_backlog = co_await cursors_.RunPassIfDue();
-      if (index == 3) co_await early_collector_.RunPassIfDue();
+      if (index == 3) co_await RunEarlyCollection();
     } catch (const gateway::S3Error& error) {
       KASKADE_TRACE(environment_, "g{} ends job {}: {}", id, index, error.what());
     }
   };
   co_await gateway::RunConcurrently(*this, is_released ? 1 : 4, run_job);
   is_sweeping_ = false;
+}
+
+Task<> GatewayProcess::RunEarlyCollection() {
+  const TimePoint start_time = environment_.GetTime();
+  const uint64_t refusal_count = shared_state_.space_refusal_count;
+  if (std::exchange(seen_refusal_count_, refusal_count) != refusal_count) shortage_end_ = start_time + 1min;
+  ++environment_.early_collection_count;
+  try {
+    co_await early_collector_.RunPassIfDue();
+  } catch (const gateway::S3Error& error) {
+    KASKADE_TRACE(environment_, "g{} ends its early collection: {}", id, error.what());
+  }
+  --environment_.early_collection_count;
+  if (shared_state_.space_refusal_count != refusal_count) shortage_end_ = environment_.GetTime() + 1min;
+  if (start_time < std::max(shortage_end_, cluster_.full_end))
+    environment_.early_collection_end = environment_.GetTime();
 }
 
 Task<gateway::DelayedRules> GatewayProcess::LoadRules() {

@@ -57,6 +57,7 @@ class GatewayProcess final : public Client, public gateway::Executor, public Fee
 
  private:
   Task<gateway::DelayedRules> LoadRules();
+  Task<> RunEarlyCollection();
   void StartWrite(ClusterModel::Write write, Callback<Result<Version>> done);
   // Returns true, and fails `done`, if the process has crashed or the active scope is cancelled. Otherwise a later
   // cancellation of that scope fails `done` with `code`, while the request continues in the cluster.
@@ -71,6 +72,8 @@ class GatewayProcess final : public Client, public gateway::Executor, public Fee
   bool has_crashed_ = false;
   bool is_sweeping_ = false;
   uint64_t failed_read_count_ = 0;
+  uint64_t seen_refusal_count_ = 0;
+  TimePoint shortage_end_;
   gateway::SharedState shared_state_;
   gateway::S3Service service_;
   gateway::Storage storage_;

@@ -120,7 +120,7 @@ Task<> S3Client::ReadBody(const Operation& operation, gateway::HttpResponse& htt
         process.GetFailedReadCount() != failed_read_count)
       co_return;
     // The version was current at some time after the request started.
-    if (!environment_.has_refused_puts &&
+    if (environment_.early_collection_count == 0 && environment_.early_collection_end < operation.start_time &&
         environment_.GetTime() < operation.start_time + environment_.scenario.sweep.reader_grace_period) {
       throw Failure("download ends within the grace period: {}: {}", Describe(operation), error.what());
     }

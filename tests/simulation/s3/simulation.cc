@@ -131,7 +131,7 @@ class Simulation {
     co_await workload_.Run(scenario_.request_count);
     environment_.are_faults_active = is_workload_running_ = false;
     client_.EndUpgrade();
-    cluster_.full_end = TimePoint();
+    cluster_.full_end = std::min(cluster_.full_end, environment_.GetTime());
     fault_time_ += environment_.GetTime() - start_time;
     KASKADE_TRACE(environment_, "FAULTS END");
     while (!cluster_.IsSettled()) co_await environment_.Sleep(1s);
@@ -277,7 +277,6 @@ class Simulation {
       default:
         KASKADE_TRACE(environment_, "FAULT the cluster is full for {} s", ToSeconds(duration / 4));
         cluster_.full_end = environment_.GetTime() + duration / 4;
-        environment_.has_refused_puts = true;
         return true;
     }
   }
