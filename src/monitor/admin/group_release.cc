@@ -109,7 +109,8 @@ Result<ReleasePlan> PlanRelease(const ClusterMap& map, const std::vector<GroupId
     // Rule O: without an absent voter, the group waits for a damaged copy that is newer than the others.
     const auto newest = std::ranges::max_element(
         copies, {}, [](const GroupInspection& copy) { return std::pair(copy.last, copy.lineage != kDamagedLineage); });
-    if (copies.size() == row.voters.size() && newest->lineage == kDamagedLineage) copies.erase(newest);
+    const bool has_absent_voter = copies.size() != row.voters.size();
+    if (!has_absent_voter && newest->lineage == kDamagedLineage) copies.erase(newest);
     if (copies.size() != GetBlockingSetSize(row)) {
       return MakeError(StatusCode::kConditionFailed, "group {} no longer has exactly one absent voter", group);
     }
@@ -124,7 +125,8 @@ Result<ReleasePlan> PlanRelease(const ClusterMap& map, const std::vector<GroupId
                         !HasGroupGauge(replies.at(copy.member.node), group, kBackfillGauge), ~copy.missing_count);
     });
     KASKADE_RETURN_IF_ERROR(CheckBackfillIsComplete(best->member.node, replies.at(best->member.node), group));
-    if (is_damaged(*best)) {
+    // Only the return of an absent voter could repair a damaged entry. Without one, peering judges it (rule O).
+    if (has_absent_voter ? is_damaged(*best) : best->lineage == kDamagedLineage) {
       plan.damaged_groups.push_back(group);
     } else {
       plan.groups.push_back({group, row.version, best->member.node});

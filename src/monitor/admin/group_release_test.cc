@@ -86,6 +86,22 @@ TEST_F(GroupReleaseTest, CopyThatMayLackRecordsIsNeverTheSourceAndFailsNoPlan) {
   EXPECT_EQ(MakePlan()->damaged_groups, std::vector<GroupId>{0});
 }
 
+TEST_F(GroupReleaseTest, ReleasesADamagedLogIfNoVoterIsAbsent) {
+  cluster_.nodes[voters_[2].node].is_running = true;
+  cluster_.RunFor(5s);
+  replies_[voters_[2].node] = replies_[voters_[1].node];
+  GroupInspection& newest_copy = replies_[voters_[2].node].groups[0];
+  newest_copy.member = voters_[2];
+  newest_copy.lineage = kDamagedLineage;
+  newest_copy.last.index = 2;
+  replies_[voters_[0].node].groups[0].last.index = 1;
+  replies_[voters_[0].node].gauges.push_back({kDamagedTailGauge, 0});
+  const Result<ReleasePlan> plan = MakePlan();
+  ASSERT_TRUE(plan.ok()) << plan.status().message();
+  ASSERT_EQ(plan->groups.size(), 1);
+  EXPECT_EQ(plan->groups[0].source, voters_[0].node);
+}
+
 // While it was up, the group may have committed entries without the source.
 TEST_F(GroupReleaseTest, ReportFromBeforeABriefReturnOfTheAbsentVoterIsVoid) {
   const ReleasePlan plan = *MakePlan();
