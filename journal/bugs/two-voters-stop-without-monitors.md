@@ -26,3 +26,6 @@ A client now also uses a voter that is marked down if it suspects another, or if
 No node passes a map across an override, whose notice must come first. A node asks only while no monitor answers, so a normal failover costs nothing.
 
 **Tests.** `test_resumed_voter_without_monitors.py`, `WaiverTest`, and the searches with `WAIVERS=1`.
+
+**A regression of this fix,** which the gate found: a client hedged its writes to a voter that was marked down. That attempt got no answer, so a put on full disks gave code 5 at its timeout instead of 6. Hedges now skip such a voter
+(`test_interrupted_put_has_a_known_outcome_once_space_is_freed`).

@@ -30,7 +30,7 @@ def test_status_names_the_cause_when_etcd_rejects_the_monitors():
         deployment.start_monitor(0)
 
         def read_error():
-            return deployment.run("status", "--timeout-s", 0.5, check=False).stderr
+            return deployment.run("status", "--timeout-s", 0.5, check=False).stdout
 
         alerts = re.compile(b"bad certificate|certificate required")  # Of etcd 3.4 and 3.5.
         wait_until(lambda: alerts.search(read_error()), "the TLS error reaches the operator")

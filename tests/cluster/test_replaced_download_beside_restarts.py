@@ -77,6 +77,8 @@ def test_version_is_reported_gone_within_a_short_timeout_beside_a_dead_holder(st
         time.sleep(2)  # Lets the command fill its pipe, so that no timeout runs during its pause.
         pause_process(process.pid)
         cluster.apply_fault("kill", "node:2")
+        for node in (0, 1):  # Only a lack of space ends the lease of a paused client this soon.
+            cluster.apply_fault("fill-disk", f"node:{node}")
         wait_until(lambda: not count_blobs(), "the running nodes remove the version")
         process.send_signal(signal.SIGCONT)
         error_text = process.communicate(timeout=TIMEOUT_S)[1]

@@ -90,7 +90,8 @@ void WriteOperation::Advance() {
   size_t remaining_count = hedge_count_;
   for (const Member& voter : row.voters) {
     if (remaining_count == 0) break;
-    if (voter == row.primary || !context_.map_cache.IsReachable(voter, row)) continue;
+    // A voter that is marked down would probably not answer, which leaves a refused write with an unknown outcome.
+    if (voter == row.primary || !context_.map_cache.MayBeUp(voter, row)) continue;
     SendAttemptIfDue(voter.node, true);
     if (!context_.health.IsSuspect(voter.node)) --remaining_count;
   }

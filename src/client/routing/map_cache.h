@@ -35,6 +35,11 @@ class MapCache {
   bool IsReachable(Member member, const GroupRow& row) const {
     return MayBeUp(member, row) || MayHaveResumed(member, row);
   }
+  // Node records older than `row` say nothing against `member`.
+  bool MayBeUp(Member member, const GroupRow& row) const {
+    return map_.IsLive(member) ||
+           (RoundDownToEpoch(row.version) > map_.epoch && !map_.GetNode(member.node).address.empty());
+  }
   bool LacksQuorum(const GroupRow& row) const {
     return std::ranges::count_if(row.voters, [&](Member voter) { return MayBeUp(voter, row); }) < 2;
   }
@@ -68,11 +73,6 @@ class MapCache {
   TimePoint Poll();
 
  private:
-  // Node records older than `row` say nothing against `member`.
-  bool MayBeUp(Member member, const GroupRow& row) const {
-    return map_.IsLive(member) ||
-           (RoundDownToEpoch(row.version) > map_.epoch && !map_.GetNode(member.node).address.empty());
-  }
   // Without monitors a down mark outlives the failure. Returns whether `row` cannot do without such a `member`.
   bool MayHaveResumed(Member member, const GroupRow& row) const;
 
