@@ -44,7 +44,10 @@ void TransferOperation::KeepLease(RequestId id, RequestId blob, std::span<const 
   if (!is_due && std::ranges::is_permutation(nodes, lease_nodes_)) return;
   lease_ = {.id = id, .blob = blob, .key_hash = key_hash_};
   const auto send_request = [&](NodeId node, bool is_end) {
-    if (context_.map.GetNode(node).up) context_.network.Send(MakeNodePeer(node), LeaseRequest{lease_, is_end});
+    // A node that is marked down may only be paused, and would keep a lease without its end.
+    const NodeRecord& record = context_.map.GetNode(node);
+    if (record.up || (is_end && !record.address.empty()))
+      context_.network.Send(MakeNodePeer(node), LeaseRequest{lease_, is_end});
   };
   for (const NodeId node : lease_nodes_) {
     if (!Contains(nodes, node)) send_request(node, /*is_end=*/true);

@@ -581,7 +581,7 @@ void UploadOperation::StartWrite() {
         self->leases_.clear();
         done(std::move(version));
       });
-  write_ = write.get();
+  write_ = write;
   context_.StartOperation(std::move(write));
 }
 

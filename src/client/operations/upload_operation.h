@@ -191,7 +191,7 @@ class UploadOperation final : public TransferOperation, public std::enable_share
   Callback<Result<Version>> finish_done_;
   std::optional<WriteRequest> request_;  // Set once the input has ended. Only Finish fills it in.
   bool is_finishing_ = false;
-  WriteOperation* write_ = nullptr;  // While it runs. Its callback owns this upload.
+  std::shared_ptr<WriteOperation> write_;  // Until its callback, which owns this upload, has run.
 
   Bytes input_;                     // All of it, if the upload is replayable.
   std::deque<Bytes> pending_;       // Input that is not yet cut into chunks.

@@ -6,6 +6,7 @@
 
 #include "base/instrumentation.h"
 #include "objects/uploads/blob_marks.h"
+#include "objects/uploads/upload_tracker.h"
 
 namespace kaskade {
 namespace {
@@ -39,18 +40,24 @@ BlobLeases::BlobLeases(const BlobLeases& parent, GroupId child)
 void BlobLeases::HandleRequest(PeerId client, const LeaseRequest& request) {
   const BlobLease& lease = request.lease;
   if (request.is_end) return void(leases_.erase(lease.id));
+  // Beyond the limit, each renewal still keeps the blob as a read does.
+  context_.store.RetainBlob(group_, lease.blob);
   if (leases_.size() >= kMaxLeaseCount && !leases_.contains(lease.id)) return;
   Entry& entry = leases_[lease.id];
   entry.lease = lease;
   entry.client = client;
   entry.end_time = context_.clock.now + context_.options.silent_client_timeout;
-  context_.store.RetainBlob(group_, lease.blob);
 }
 
 void BlobLeases::Sweep(const std::function<bool(PeerId)>& has_ended) {
   if (leases_.empty() && saved_mark_.empty()) return;
   std::erase_if(leases_, [&](const auto& item) {
-    return context_.clock.now >= item.second.end_time || has_ended(item.second.client);
+    const auto& [id, entry] = item;
+    if (context_.clock.now < entry.end_time) return has_ended(entry.client);
+    // After a restart no UploadTracker knows the blob.
+    if (entry.lease.IsUpload() && !context_.store.HasCompleteBlob(group_, id))
+      DeleteIncompleteBlob(context_.store, group_, id);
+    return true;
   });
   const bool is_former_member = !NamesNode(context_.map.groups[group_], context_.self.node);
   std::vector<SavedLease> saved;

@@ -76,6 +76,32 @@ TEST_F(BlobLeasesTest, LeaseOutlivesACrashForAsLongAsAReset) {
   EXPECT_FALSE(HasBlobAfter(5s));
 }
 
+TEST_F(BlobLeasesTest, ExpiryDeletesTheIncompleteBlob) {
+  ++lease_.id.sequence;
+  lease_.blob = lease_.id;
+  Store& store = cluster_.GetStore(kHolder);
+  store.StageChunk(0, lease_.blob, 0, {Bytes::FromString("data"), ComputeCrc32c("data")}, [](const Status&) {});
+  SendLeaseRequest();
+  cluster_.RunFor(options_.silent_client_timeout / 2);
+  ASSERT_NE(store.GetStagedSize(0, lease_.blob), 0);
+  cluster_.RunFor(options_.silent_client_timeout / 2 + 1s);
+  EXPECT_EQ(store.GetStagedSize(0, lease_.blob), 0);
+}
+
+TEST_F(BlobLeasesTest, DownloadBeyondTheLimitStillKeepsTheCopy) {
+  for (int index = 0; index < 1024; ++index) {
+    ++lease_.id.sequence;
+    cluster_.SendRequest(kHolder, LeaseRequest{{.id = lease_.id, .blob = lease_.id, .key_hash = lease_.key_hash}});
+  }
+  ++lease_.id.sequence;
+  cluster_.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
+  for (int second = 0; second < 20; ++second) {
+    SendLeaseRequest();
+    EXPECT_TRUE(HasBlobAfter(1s));
+  }
+  EXPECT_FALSE(NamesNode(cluster_.row(), kHolder));
+}
+
 TEST_F(BlobLeasesTest, LeaseYieldsOnAFullDisk) {
   SendLeaseRequest();
   DrainHolder();

@@ -67,8 +67,12 @@ void StageServer::HandleRequest(PeerId sender, ForwardedStageRequest&& request) 
 
 void StageServer::HandleRequest(PeerId client, const LeaseRequest& request) {
   uploads_.RecordContact(client);
-  if (Group* group = groups_.Find(context_.map.GetGroupOfHash(request.lease.key_hash)))
-    group->replica().blob_leases.HandleRequest(client, request);
+  Group* group = groups_.Find(context_.map.GetGroupOfHash(request.lease.key_hash));
+  if (group == nullptr) return;
+  Replica& replica = group->replica();
+  replica.blob_leases.HandleRequest(client, request);
+  // A former member also keeps its copy for a download whose lease exceeds the limit.
+  if (!request.is_end && !request.lease.IsUpload()) replica.download_time = context_.clock.now;
 }
 
 void StageServer::Sweep() {

@@ -54,11 +54,10 @@ void UploadTracker::ForkGroup(GroupId parent, std::span<const GroupId> leaves) {
   copy_to_leaves(discard_times_);
 }
 
-void UploadTracker::DeleteIncompleteBlob(const BlobKey& key) {
-  const auto [group, blob] = key;
-  if (context_.store.GetStagedSize(group, blob) == 0) return;
+void DeleteIncompleteBlob(Store& store, GroupId group, RequestId blob) {
+  if (store.GetStagedSize(group, blob) == 0) return;
   KASKADE_COVER("upload tracker: delete an incomplete blob");
-  context_.store.CompleteBlob(group, blob, kDiscardDigest.size, kDiscardDigest.crc32c, [](const Status&) {});
+  store.CompleteBlob(group, blob, kDiscardDigest.size, kDiscardDigest.crc32c, [](const Status&) {});
 }
 
 // A client discards only an upload whose write it never sends, so no entry can use the blob and none must release it.
@@ -66,7 +65,7 @@ void UploadTracker::DeleteDiscardedBlob(const BlobKey& key) {
   const auto [group, blob] = key;
   Store& store = context_.store;
   if (groups_.Find(group) == nullptr) return;
-  if (!store.HasCompleteBlob(group, blob)) return DeleteIncompleteBlob(key);
+  if (!store.HasCompleteBlob(group, blob)) return DeleteIncompleteBlob(context_.store, key.first, key.second);
   if (!store.HasCredit(SpaceUse::kDelete)) return;
   KASKADE_COVER("upload tracker: delete a complete blob");
   store.ReleaseUnusedBlob(group, blob);
@@ -90,7 +89,7 @@ bool UploadTracker::ReleaseIfAbandoned(const BlobKey& key, const Upload& upload)
   if (context_.store.GetStagedSize(key.first, key.second) != upload.staged_size) return true;
   if (!HasClientEnded(upload.client)) return false;
   KASKADE_COVER("upload tracker: the client has ended");
-  DeleteIncompleteBlob(key);
+  DeleteIncompleteBlob(context_.store, key.first, key.second);
   return true;
 }
 

@@ -42,7 +42,6 @@ class UploadTracker {
 
   // Returns whether `upload` needs no more tracking.
   bool ReleaseIfAbandoned(const BlobKey& key, const Upload& upload);
-  void DeleteIncompleteBlob(const BlobKey& key);
   void DeleteDiscardedBlob(const BlobKey& key);
 
   NodeContext& context_;
@@ -51,5 +50,8 @@ class UploadTracker {
   std::map<BlobKey, TimePoint> discard_times_;
   std::map<PeerId, TimePoint> end_times_;  // Of the clients that have lost a connection since their last request.
 };
+
+// Does nothing if `blob` has no staged bytes.
+void DeleteIncompleteBlob(Store& store, GroupId group, RequestId blob);
 
 }  // namespace kaskade
