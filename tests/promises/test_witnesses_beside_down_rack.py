@@ -67,3 +67,22 @@ def test_evicted_rack_reboots_after_a_second_rack_has_failed(start_cluster):
         cluster.apply_fault("restart", target)
     result = cluster.run("throttle", "2GB", check=False)
     assert_promise(result.returncode == 0, result)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("node_count", "rack"), [(4, 2), (5, 0)])
+@mark_known_issue("the rack limit keeps the witnesses of the evicted rack")
+def test_node_fails_after_the_eviction_of_one_of_three_unequal_racks(start_cluster, node_count, rack):
+    """Each node outside `rack` fails in turn."""
+    cluster = start_cluster(nodes=node_count, groups=12, eviction_delay_ms=500)
+    cluster.apply_fault("kill", f"rack:{rack}")
+    for node in range(rack, node_count, 3):
+        cluster.wait_for_node(node, evicted=True)
+    for node in [node for node in range(node_count) if node % 3 != rack]:
+        cluster.run("throttle", "1GB")
+        apply_faults(cluster, "kill", node)
+        result = cluster.run("throttle", "2GB", check=False)
+        assert_promise(result.returncode == 0, (node, result))
+        apply_faults(cluster, "restart", node)
+        cluster.wait_for_node(node, up=True, evicted=False)
+        time.sleep(3)  # The map names the node's new process as a witness.

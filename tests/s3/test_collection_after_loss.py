@@ -12,6 +12,7 @@ from s3.endpoint import Endpoint, count_routed_records, get_outcome, list_part_d
 from s3.test_lifecycle import SHORT_DAYS, list_keys, make_rule
 
 EXPIRY_AGE_S = 8
+MAX_RESTARTED_REPLICA_COUNT = 5  # Of the 9 replicas of the rules. With more, the owner must put them again.
 
 
 def write_objects(s3, prefix):
@@ -24,6 +25,13 @@ def write_objects(s3, prefix):
 
     with ThreadPoolExecutor(4) as pool:
         return dict(pool.map(write_object, [f"{prefix}/{index}" for index in range(32)]))
+
+
+def count_rule_replicas(cluster, groups):
+    """The bucket's random ID decides which groups store the replicas of its lifecycle rules."""
+    keys = [key for key in cluster.run("ls", ".s3/p/clips/").stdout.decode().split() if "/lifecycle/" in key]
+    assert len(keys) == 9, keys
+    return sum(cluster.run_json("locate", key)["group"] in groups for key in keys)
 
 
 @pytest.mark.long
@@ -48,9 +56,16 @@ def test_new_records_are_collected_and_none_expires_early(start_cluster):
         apply_faults(cluster, "restart", 0)
         arguments = ("declare-lost", "node:1", "node:2", "--yes", "--json")
         plan = wait_until(lambda: (result := cluster.run(*arguments, check=False)).returncode == 0 and result, "a loss")
-        assert any(group["restarts"] for group in json.loads(plan.stdout)["groups"])
+        restarted_groups = {group["group"] for group in json.loads(plan.stdout)["groups"] if group["restarts"]}
+        assert restarted_groups
         apply_faults(cluster, "restart", 1, 2)
         cluster.wait_until_clean()
+        is_suspended = count_rule_replicas(cluster, restarted_groups) > MAX_RESTARTED_REPLICA_COUNT
+        outcome = get_outcome(s3.get_bucket_lifecycle_configuration, Bucket="clips")
+        print(f"the get of the lifecycle rules gives {outcome}")
+        assert outcome == ("NoSuchLifecycleConfiguration" if is_suspended else "OK")
+        if is_suspended:
+            s3.put_bucket_lifecycle_configuration(Bucket="clips", LifecycleConfiguration={"Rules": rules})
 
         start_s = time.monotonic()
         upload_ids = write_objects(s3, "expiring/new")
