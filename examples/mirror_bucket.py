@@ -56,7 +56,7 @@ MIGRATIONS = [
         change,
         result  -- The fingerprint that the last write has given the key; NULL until it has succeeded.
     );""",
-    # A retry for which `retry_pool` has no thread also gets attempts with a short timeout, in an overflow pool.
+    # A small retry for which `retry_pool` has no thread also gets attempts with a short timeout, in an overflow pool.
     """ALTER TABLE tasks ADD first_retry_time;
     ALTER TABLE tasks ADD overflow_due_time;  -- A Unix time; once that has passed, SMALL_DUE_TIME or LARGE_DUE_TIME.
     CREATE INDEX by_overflow_due_time ON tasks (overflow_due_time, first_retry_time);""",
@@ -91,7 +91,6 @@ class Pool:
     thread_count: int
     source: Any
     target: Any
-    multipart_target: Any
 
     def __post_init__(self) -> None:
         self.executor = ThreadPoolExecutor(self.thread_count)
@@ -221,14 +220,14 @@ class Mirror:
         self.completed_etags: dict[str, str] = {}  # By key; `upload_fileobj` returns nothing.
         # Only `retry_pool` has a long timeout, so objects of unavailable groups soon leave all other threads.
         # boto3 repeats no put or delete, since that would hide a write with an unknown outcome.
-        clients = create_client(*source, 3, 1), create_client(*target, 3, 1), self.create_multipart_client(target, 3)
+        # Parts have the long timeout in every pool, since a slow target would otherwise get each many times.
+        self.multipart_target = self.create_multipart_client(target)
+        clients = create_client(*source, 3, 1), create_client(*target, 3, 1)
         retry_range = RETRY_DUE_TIME, float("inf")
-        self.retry_pool = Pool(*retry_range, 16, create_client(*source), create_client(*target, 60, 1),
-                               self.create_multipart_client(target, 60))
+        self.retry_pool = Pool(*retry_range, 16, create_client(*source), create_client(*target, 60, 1))
         self.pools = [Pool(SMALL_DUE_TIME, SMALL_DUE_TIME, 64, *clients),
                       Pool(LARGE_DUE_TIME, CHECK_DUE_TIME, 8, *clients), self.retry_pool,
-                      OverflowPool(*retry_range, 32, *clients, SMALL_DUE_TIME),
-                      OverflowPool(*retry_range, 8, *clients, LARGE_DUE_TIME)]
+                      OverflowPool(*retry_range, 32, *clients, SMALL_DUE_TIME)]
         self.target_bucket = arguments.target_bucket
         self.cursor_path = arguments.state_directory / "cursor"
         self.attempts: dict[str, Attempt] = {}  # By key.
@@ -242,9 +241,9 @@ class Mirror:
             self.database.executescript(f"BEGIN; {MIGRATIONS[version]} PRAGMA user_version = {version + 1}; COMMIT;")
         self.expedite_retries()
 
-    def create_multipart_client(self, site: list[str], timeout_s: int) -> Any:
+    def create_multipart_client(self, site: list[str]) -> Any:
         """It repeats requests, since an upload completes once, however often that is requested."""
-        client = create_client(site[0], site[1], timeout_s)
+        client = create_client(site[0], site[1])
         events = client.meta.events
         events.register("before-parameter-build.s3.CompleteMultipartUpload",
                         lambda params, context, **_: context.update(key=params["Key"]))
@@ -507,7 +506,7 @@ class Mirror:
             result = pool.target.put_object(Bucket=self.target_bucket, Key=key, Body=body.read(), **options)
             return format_fingerprint(result["ETag"], headers)
         has_object(pool.target, self.target_bucket, key)  # No part is uploaded if the key is unavailable.
-        pool.multipart_target.upload_fileobj(body, self.target_bucket, key, ExtraArgs=options,
+        self.multipart_target.upload_fileobj(body, self.target_bucket, key, ExtraArgs=options,
                                              Config=TransferConfig(multipart_threshold=MULTIPART_THRESHOLD))
         return format_fingerprint(self.completed_etags.pop(key), headers)
 

@@ -79,3 +79,15 @@ The same comparison. No run had a violation, a failed request or a false down ma
 | The same when it returns | 61, 33, 35 | 40, 42, 42 | +20% |
 
 From the map change to the first write, the p99 was at most 42 ms.
+
+## The fixes of full disks, transfers and witnesses, up to commit b087744
+
+Three alternating runs of each commit on a quiet machine with 32 cores. No request failed, and no difference exceeds the spread.
+
+| Figure | a774113 | b087744 |
+|---|---|---|
+| `peak-mix`: thousand operations a second | 446, 623, 601 | 549, 672, 540 |
+| Node CPU for each operation, µs | 37.2, 22.9, 23.0 | 25.8, 21.0, 24.8 |
+| `large-writes`: MB/s | 1,933, 2,231, 1,869 | 2,079, 2,274, 2,055 |
+| `stall-hot-key`: the worst write stall, ms; its control | Not run | 95, 95, 145; 80, 83, 70 |
+| `stall-large-overwrites`: the same | Not run | 150, 85, 126; 59, 53, 81 |

@@ -15,6 +15,9 @@ in between ended the need for an override, which is what marks displaced writes 
 A model review of that exception then got a stale read on real processes (`test_restore_on_former_machine.py`). The proof now names the change times of both files, which no restore of files can keep, and the inode of the
 file system's directory in sysfs, which is new after each mount. Mount IDs would also change with each start in a container. The exception is gone. The cost: no proof on other file systems, or after a kill between a write and its reply.
 
+**Still open.** An independent model tester ran the node elsewhere on a *copy* of its disk, and returned to the untouched original after a restore of etcd. Nothing on the former machine differs from a plain restart,
+so no proof kept there can tell the two apart. The choice is between this stale read and the first case's outage; a limit on the proof's age would only narrow it.
+
 ## A regression in the third case
 
 The first fix ignored failed racks for the limit in clusters of any size. An independent model tester showed that, with 4, 5 or 7 nodes, one rack then held most witnesses, so its failure stopped the map even after the first rack's return.

@@ -1,8 +1,11 @@
 """P1, P2: etcd and a disk are restored, and that disk's node returns to a machine that has not rebooted."""
 
+import shutil
+
 import pytest
 
 from cluster import restores
+from cluster.known_issues import mark_known_issue
 from cluster.test_partial_partitions import PartitionedDeployment
 from cluster.test_restore_beside_stale_monitor import (
     assert_older_copies_wait_for_the_holder,
@@ -25,3 +28,17 @@ def test_restore_in_place_voids_the_witness_proof(network, monkeypatch, other_mo
     with PartitionedDeployment() as deployment:
         restore_to_the_epoch_of_the_cut(deployment, network, other_monitors)
         assert_older_copies_wait_for_the_holder(deployment)
+
+
+@pytest.mark.long
+@mark_known_issue("nothing on the former machine shows that a copy of its disk has run", is_certain=False)
+def test_original_disk_serves_no_stale_value_after_its_copy_has_run(network, monkeypatch):
+    def keep_original(deployment, node):
+        original = (deployment.directory / f"data-{node}").rename(deployment.directory / f"backup-{node}")
+        shutil.copytree(original, deployment.directory / f"data-{node}")
+
+    monkeypatch.setattr(restores, "copy_store", keep_original)
+    with PartitionedDeployment() as deployment:
+        restore_to_the_epoch_of_the_cut(deployment, network)
+        restores.start_nodes(deployment, (0, 2))
+        restores.assert_no_stale_read(deployment, timeout_s=15)

@@ -2,7 +2,11 @@
 
 import json
 
+import pytest
+
+from cluster.full_stores import wait_for_promise
 from cluster.harness import wait_until
+from cluster.known_issues import mark_known_issue
 from s3.endpoint import MIB, get_outcome
 from s3.test_second_site_after_loss import put_objects
 from s3.test_second_site_under_load import client, pipeline, proxy, source
@@ -34,6 +38,8 @@ def test_retry_and_verification_pass_a_backlog_of_retries(client, pipeline, prox
         wait_until(lambda: s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 61, "all keys are copied")
 
 
+@pytest.mark.long
+@mark_known_issue("parts have the long timeout even in a first attempt")
 def test_unavailable_parts_stop_no_other_large_object(client, pipeline, proxy, s3, bucket, tmp_path):
     blocked_keys = [f"blocked-{index}" for index in range(8)]
     proxy.delays_request = lambda _, path: "/blocked-" in path and "partNumber=2" in path
@@ -41,7 +47,7 @@ def test_unavailable_parts_stop_no_other_large_object(client, pipeline, proxy, s
     with pipeline.run_until_killed(tmp_path / "output"):
         wait_until(lambda: len(set(proxy.delayed_paths)) >= len(blocked_keys), "the proxy holds 8 parts")
         put_objects(client, ["key"], bytes(9 * MIB))
-        wait_for_copy(s3, bucket, "key")
+        wait_for_promise(lambda: get_outcome(s3.head_object, Bucket=bucket, Key="key") == "OK", "no copy", TIMEOUT_S)
         proxy.release_event.set()
         for key in blocked_keys:
             wait_for_copy(s3, bucket, key)

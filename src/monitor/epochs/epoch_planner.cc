@@ -133,7 +133,10 @@ void EpochPlanner::EvaluateBoots(bool is_leader) {
   is_cold_start_ = !admitted_boots_.empty() && IsColdStart();
   if (state_.map.epoch == 0) {
     // Rule E4: a few new nodes beside an empty store must not begin another history.
-    is_collecting_boots_ = admitted_boots_.size() < options_.initial_node_count;
+    // A monitor that the first epoch omits could not replace its leader. One that is silent may or may not be running.
+    const bool awaits_monitors =
+        !witness_policy_.WouldNameAllMonitors() && clock_.now < start_time_ + 3 * options_.witness_retry_interval;
+    is_collecting_boots_ = admitted_boots_.size() < options_.initial_node_count || awaits_monitors;
   } else {
     is_collecting_boots_ = is_cold_start_ &&
                            !(HaveAllNodesAsked() && admitted_boots_.size() == boots_.CountRequests()) &&

@@ -31,6 +31,7 @@ class WitnessPolicy {
 
   // Whether the next epoch may have witnesses: the cluster has them or is new, or all its servers have acceptors.
   bool MayNameWitnesses() const;
+  bool WouldNameAllMonitors() const { return ListMonitors().size() == options_.monitor_count; }
   // Call after the last change of a node.
   void UpdateWitnesses(EpochBuilder& builder) const;
 
